@@ -1,0 +1,39 @@
+package io.nyala.vector;
+
+import org.jspecify.annotations.Nullable;
+
+/** Copies selected array entries into new arrays. */
+public final class ArrayGather {
+    private ArrayGather() {}
+
+    public static long[] gatherLongs(long[] source, int[] rows, int rowCount) {
+        long[] result = new long[rowCount];
+        for (int index = 0; index < rowCount; index++) {
+            result[index] = source[rows[index]];
+        }
+        return result;
+    }
+
+    public static int[] gatherInts(int[] source, int[] rows, int rowCount) {
+        int[] result = new int[rowCount];
+        for (int index = 0; index < rowCount; index++) {
+            result[index] = source[rows[index]];
+        }
+        return result;
+    }
+
+    /** Returns null if no selected row is NULL. */
+    public static boolean @Nullable [] gatherNulls(boolean @Nullable [] source, int[] rows, int rowCount) {
+        if (source == null) {
+            return null;
+        }
+        boolean[] result = new boolean[rowCount];
+        boolean hasNull = false;
+        for (int index = 0; index < rowCount; index++) {
+            boolean isNull = source[rows[index]];
+            result[index] = isNull;
+            hasNull |= isNull;
+        }
+        return hasNull ? result : null;
+    }
+}

@@ -1,0 +1,75 @@
+package io.nyala.vector;
+
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Copies the bytes of each value, so the result does not keep its sources reachable. */
+public final class BytesVectorBuilder extends VectorBuilder {
+    private byte[] data = new byte[0];
+    private int dataLength;
+    private int[] starts;
+    private int[] lengths;
+
+    public BytesVectorBuilder(DataType type, int capacity) {
+        super(type, capacity);
+        starts = new int[capacity];
+        lengths = new int[capacity];
+    }
+
+    public void appendBytes(byte[] source, int start, int length) {
+        reserveRows(1);
+        reserveBytes(length);
+        setValue(size++, source, start, length);
+    }
+
+    @Override
+    public BytesVector build() {
+        return new BytesVector(data, starts, lengths, nulls, size);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return data.length + capacity * 9L;
+    }
+
+    @Override
+    void appendBoxed(Object value) {
+        byte[] bytes = value instanceof ByteString binary
+                ? binary.toByteArray()
+                : ((String) value).getBytes(StandardCharsets.UTF_8);
+        appendBytes(bytes, 0, bytes.length);
+    }
+
+    @Override
+    void copyValues(FlatVector source, int[] rows, int rowCount) {
+        BytesVector vector = (BytesVector) source;
+        long byteCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            byteCount += vector.lengths()[rows[index]];
+        }
+        reserveBytes(byteCount);
+        for (int index = 0; index < rowCount; index++) {
+            setValue(size + index, vector.data(), vector.starts()[rows[index]], vector.lengths()[rows[index]]);
+        }
+    }
+
+    @Override
+    void resizeArrays(int newCapacity) {
+        starts = Arrays.copyOf(starts, newCapacity);
+        lengths = Arrays.copyOf(lengths, newCapacity);
+    }
+
+    private void reserveBytes(long byteCount) {
+        if (byteCount > data.length - dataLength) {
+            data = Arrays.copyOf(data, getGrownCapacity(data.length, dataLength + byteCount));
+        }
+    }
+
+    private void setValue(int row, byte[] source, int start, int length) {
+        System.arraycopy(source, start, data, dataLength, length);
+        starts[row] = dataLength;
+        lengths[row] = length;
+        dataLength += length;
+    }
+}

@@ -1,0 +1,10 @@
+package io.nyala.vector;
+
+/** The flat vector class that holds the values of a DataType. */
+public enum PhysicalType {
+    LONG,
+    DOUBLE,
+    INT128,
+    BYTES,
+    OBJECT
+}

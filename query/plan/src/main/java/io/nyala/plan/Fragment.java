@@ -1,0 +1,39 @@
+package io.nyala.plan;
+
+import io.nyala.function.expression.Expression.Column;
+import java.util.List;
+
+/**
+ * A part of a plan that runs on one or more nodes and sends its rows to one consuming fragment. It must give the right
+ * result for any node count of at least 1 that its placement allows.
+ *
+ * @param hashColumns the output columns that choose the receiving node, if output is HASH
+ * @param estimatedInputBytes the bytes that the fragment receives from other fragments, over all its nodes
+ * @param hashGroup HASH fragments with equal values run on the same list of nodes
+ */
+public record Fragment(
+        int id,
+        PlanNode root,
+        Placement placement,
+        Output output,
+        List<Column> hashColumns,
+        long estimatedInputBytes,
+        int hashGroup) {
+    public enum Placement {
+        /** On the coordinator only. */
+        COORDINATOR,
+        /** On the nodes that are assigned files of its non-replicated scans. All its remote sources are BROADCAST. */
+        SOURCE,
+        /** On a number of nodes that follows estimatedInputBytes. All its scans are replicated. */
+        HASH
+    }
+
+    public enum Output {
+        /** To the client. */
+        RESULT,
+        /** Every row to every node of the consumer, which is a gather if the consumer has one node. */
+        BROADCAST,
+        /** Each row to one node of the consumer. */
+        HASH
+    }
+}

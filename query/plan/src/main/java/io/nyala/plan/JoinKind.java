@@ -1,0 +1,31 @@
+package io.nyala.plan;
+
+/** The rows that a join emits. Only the optimizer creates the RIGHT_SEMI, RIGHT_ANTI and RIGHT_MARK kinds. */
+public enum JoinKind {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL,
+    /** Left rows with a match. */
+    SEMI,
+    /** Left rows without a match. */
+    ANTI,
+    /** Right rows with a match. */
+    RIGHT_SEMI,
+    /** Right rows without a match. */
+    RIGHT_ANTI,
+    /** Like LEFT, but a second match is a cardinality violation: a scalar subquery. */
+    SINGLE,
+    /** Each left row once, plus a mark column that tells whether it has a match. */
+    MARK,
+    /** Each right row once, plus a mark column. */
+    RIGHT_MARK;
+
+    public boolean emitsLeftColumns() {
+        return this != RIGHT_SEMI && this != RIGHT_ANTI && this != RIGHT_MARK;
+    }
+
+    public boolean emitsRightColumns() {
+        return this != SEMI && this != ANTI && this != MARK;
+    }
+}

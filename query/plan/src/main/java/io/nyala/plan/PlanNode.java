@@ -1,0 +1,284 @@
+package io.nyala.plan;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relational operator. The analyzer, the optimizer and the executor share this one tree. Operators refer to columns
+ * by id; the batches of a node hold getOutputColumns() in that order, and no id occurs twice in it.
+ *
+ * <p>Row order is defined above a Sort or TopN, and is kept by Filter, Project, Limit and Unnest.
+ */
+public sealed interface PlanNode {
+    List<Column> getOutputColumns();
+
+    default List<PlanNode> getInputs() {
+        return List.of();
+    }
+
+    /** A node with exactly one input. Unless overridden, it emits the columns of that input. */
+    sealed interface Unary extends PlanNode {
+        PlanNode input();
+
+        @Override
+        default List<PlanNode> getInputs() {
+            return List.of(input());
+        }
+
+        @Override
+        default List<Column> getOutputColumns() {
+            return input().getOutputColumns();
+        }
+    }
+
+    /** @param partitionKeyIndex the index in the table's partition key, or -1 if files hold the column */
+    record ScanColumn(Column column, int tableColumnId, int partitionKeyIndex) {}
+
+    /**
+     * Reads the rows of a table that satisfy filter.
+     *
+     * @param scanId unique within a distributed plan, and the key of the scan's files; 0 before fragmentation
+     * @param columns every column that filter or outputs use
+     * @param isReplicated whether each node of the fragment reads all files, through its small-table cache
+     */
+    record TableScan(
+            int scanId,
+            long tableId,
+            String tableName,
+            List<ScanColumn> columns,
+            Expression filter,
+            List<Column> outputs,
+            boolean isReplicated)
+            implements PlanNode {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /**
+     * Reads a VirtualTable on the coordinator. filterHint may be used to skip rows; a Filter above still applies it.
+     *
+     * @param columnIndexes the index of each output in the table's columns
+     */
+    record VirtualScan(VirtualTable table, List<Column> outputs, List<Integer> columnIndexes, Expression filterHint)
+            implements PlanNode {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /** Rows of expressions. SELECT without FROM reads one row of no columns. */
+    record Values(List<Column> outputs, List<List<Expression>> rows) implements PlanNode {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    record Filter(PlanNode input, Expression condition) implements Unary {}
+
+    /** Emits only outputs. A column that passes through has itself as its expression. */
+    record Project(PlanNode input, List<Column> outputs, List<Expression> expressions) implements Unary {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /** A call of a set-returning function, such as generate_series or unnest. */
+    record SetCall(String name, List<Expression> arguments, List<Column> outputs) {}
+
+    /**
+     * Emits each input row once per row of the longest call, with the calls' outputs padded with NULL, and then the
+     * 1-based bigint ordinality if present.
+     */
+    record Unnest(
+            PlanNode input, List<SetCall> calls, @Nullable Column ordinality) implements Unary {
+        @Override
+        public List<Column> getOutputColumns() {
+            List<Column> columns = new ArrayList<>(input.getOutputColumns());
+            calls.forEach(call -> columns.addAll(call.outputs()));
+            return appendColumn(columns, ordinality);
+        }
+    }
+
+    /** SINGLE: rows to results. PARTIAL: rows to states. MERGE: states to states. FINAL: states to results. */
+    enum AggregateStep {
+        SINGLE,
+        PARTIAL,
+        MERGE,
+        FINAL
+    }
+
+    /**
+     * Emits the keys, then the outputs of each call. Without keys, SINGLE and FINAL emit exactly one row. PARTIAL and
+     * MERGE may emit a group several times.
+     */
+    record Aggregate(PlanNode input, List<Column> keys, List<AggregateCall> calls, AggregateStep step)
+            implements Unary {
+        @Override
+        public List<Column> getOutputColumns() {
+            List<Column> columns = new ArrayList<>(keys);
+            calls.forEach(call -> columns.addAll(call.outputs()));
+            return columns;
+        }
+    }
+
+    /** Emits each input row once per projection: the input of grouping sets. */
+    record Expand(PlanNode input, List<Column> outputs, List<List<Expression>> projections) implements Unary {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /**
+     * Builds a hash table of right and probes it with left. A pair matches if all keys are equal and condition is
+     * true. The analyzer leaves keys empty.
+     */
+    record Join(
+            JoinKind kind,
+            PlanNode left,
+            PlanNode right,
+            List<JoinKey> keys,
+            Expression condition,
+            @Nullable Column mark)
+            implements PlanNode {
+        @Override
+        public List<PlanNode> getInputs() {
+            return List.of(left, right);
+        }
+
+        @Override
+        public List<Column> getOutputColumns() {
+            return getJoinColumns(kind, left, right, mark);
+        }
+    }
+
+    /**
+     * A subquery or LATERAL join: right may refer to the columns of left, and of enclosing dependent joins. The
+     * optimizer removes all of these.
+     *
+     * @param kind INNER, LEFT, SINGLE or MARK
+     * @param condition for MARK: TRUE for EXISTS, or the comparison of IN and ANY. The mark is the three-valued OR of
+     *     condition over the rows of right
+     */
+    record DependentJoin(
+            JoinKind kind,
+            PlanNode left,
+            PlanNode right,
+            Expression condition,
+            @Nullable Column mark) implements PlanNode {
+        @Override
+        public List<PlanNode> getInputs() {
+            return List.of(left, right);
+        }
+
+        @Override
+        public List<Column> getOutputColumns() {
+            return getJoinColumns(kind, left, right, mark);
+        }
+    }
+
+    /** Emits the input columns, then the output of each call. */
+    record Window(PlanNode input, List<Column> partitionBy, List<SortKey> orderBy, List<WindowCall> calls)
+            implements Unary {
+        @Override
+        public List<Column> getOutputColumns() {
+            List<Column> columns = new ArrayList<>(input.getOutputColumns());
+            calls.forEach(call -> columns.add(call.output()));
+            return columns;
+        }
+    }
+
+    record Sort(PlanNode input, List<SortKey> keys) implements Unary {}
+
+    record TopN(PlanNode input, List<SortKey> keys, long rowCount) implements Unary {}
+
+    /** @param rowCount Long.MAX_VALUE for no limit */
+    record Limit(PlanNode input, long offset, long rowCount) implements Unary {}
+
+    /** @param inputColumns for each input, its column for each of outputs */
+    record UnionAll(List<PlanNode> inputs, List<List<Column>> inputColumns, List<Column> outputs) implements PlanNode {
+        @Override
+        public List<PlanNode> getInputs() {
+            return inputs;
+        }
+
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /**
+     * A recursive CTE. Runs step on the previous iteration's rows until it emits none. anchor and step each emit
+     * exactly one column per entry of outputs, by position.
+     */
+    record RecursiveUnion(int workTableId, PlanNode anchor, PlanNode step, boolean isDistinct, List<Column> outputs)
+            implements PlanNode {
+        @Override
+        public List<PlanNode> getInputs() {
+            return List.of(anchor, step);
+        }
+
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /** Reads all columns of the previous iteration of the RecursiveUnion with workTableId, by position. */
+    record WorkTableScan(int workTableId, List<Column> outputs) implements PlanNode {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /**
+     * Writes the input as replicated Parquet files, at least one per partition.
+     *
+     * @param columns the input column for each table column; Column.name is not the table's column name
+     * @param columnNames the table's name of each of columns
+     * @param output a bytea column whose rows describe the written files and their statistics, for the commit
+     */
+    record TableWrite(PlanNode input, long tableId, List<ScanColumn> columns, List<String> columnNames, Column output)
+            implements Unary {
+        @Override
+        public List<Column> getOutputColumns() {
+            return List.of(output);
+        }
+    }
+
+    /** Reads, in any order, the rows that fragment fragmentId sends to this node. Columns correspond by position. */
+    record RemoteSource(int fragmentId, List<Column> outputs) implements PlanNode {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    private static List<Column> getJoinColumns(JoinKind kind, PlanNode left, PlanNode right, @Nullable Column mark) {
+        List<Column> columns = new ArrayList<>();
+        if (kind.emitsLeftColumns()) {
+            columns.addAll(left.getOutputColumns());
+        }
+        if (kind.emitsRightColumns()) {
+            columns.addAll(right.getOutputColumns());
+        }
+        return appendColumn(columns, mark);
+    }
+
+    private static List<Column> appendColumn(List<Column> columns, @Nullable Column column) {
+        if (column != null) {
+            columns.add(column);
+        }
+        return columns;
+    }
+}

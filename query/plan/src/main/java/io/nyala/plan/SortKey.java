@@ -1,0 +1,5 @@
+package io.nyala.plan;
+
+import io.nyala.function.expression.Expression.Column;
+
+public record SortKey(Column column, boolean isDescending, boolean isNullsFirst) {}

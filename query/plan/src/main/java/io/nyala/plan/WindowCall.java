@@ -1,0 +1,44 @@
+package io.nyala.plan;
+
+import io.nyala.function.expression.Expression.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A window function, or an aggregate over a frame. Rows where filter is not true are left out of every frame. */
+public record WindowCall(
+        String name, List<Column> arguments, @Nullable Column filter, Frame frame, Column output) {
+    public enum FrameUnit {
+        ROWS,
+        RANGE,
+        GROUPS
+    }
+
+    public enum BoundKind {
+        UNBOUNDED_PRECEDING,
+        PRECEDING,
+        CURRENT_ROW,
+        FOLLOWING,
+        UNBOUNDED_FOLLOWING
+    }
+
+    public enum Exclusion {
+        NO_OTHERS,
+        CURRENT_ROW,
+        GROUP,
+        TIES
+    }
+
+    /**
+     * @param value null unless kind is PRECEDING or FOLLOWING. For ROWS and GROUPS, a bigint column with the offset.
+     *     For RANGE, a column with the sort key already moved by the offset, in the type of Frame.rangeKey
+     */
+    public record Bound(BoundKind kind, @Nullable Column value) {}
+
+    /** @param rangeKey the sort key, coerced to the type of the bounds, if a RANGE bound has an offset */
+    public record Frame(
+            FrameUnit unit,
+            Bound start,
+            Bound end,
+            Exclusion exclusion,
+            @Nullable Column rangeKey) {}
+}
