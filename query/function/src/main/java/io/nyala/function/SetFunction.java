@@ -1,0 +1,26 @@
+package io.nyala.function;
+
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
+import java.util.List;
+
+/** A set-returning function bound to its argument types. */
+public interface SetFunction {
+    /** Returns the default name of each output column. A single column has the function's name. */
+    List<String> getOutputNames();
+
+    List<DataType> getOutputTypes();
+
+    /** Starts the call for one row of arguments. */
+    Cursor openCursor(Vector[] arguments, int row, EvaluationContext context);
+
+    /** The remaining output rows of one call. */
+    interface Cursor {
+        /**
+         * Appends at most maxRowCount rows to outputs, which has one builder per output type, and returns their count.
+         * A count below maxRowCount means that no row remains; later calls return 0.
+         */
+        int appendRows(VectorBuilder[] outputs, int maxRowCount);
+    }
+}
