@@ -1,0 +1,40 @@
+package io.nyala.rpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.nio.ByteBuffer;
+
+/** Conversions between Protocol Buffers values and payload buffers. */
+public final class Payloads {
+    private Payloads() {}
+
+    public static ByteBuf encode(MessageLite message) {
+        return Unpooled.wrappedBuffer(message.toByteArray());
+    }
+
+    /** Wraps bytes without copying. Wrap the same ByteString once per receiver to encode a fan-out only once. */
+    public static ByteBuf wrap(ByteString bytes) {
+        return Unpooled.wrappedBuffer(bytes.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new));
+    }
+
+    /** Copies the readable bytes of payload. */
+    public static ByteString copyBytes(ByteBuf payload) {
+        return UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(payload));
+    }
+
+    public static <T> T parse(Parser<T> parser, ByteBuf payload) {
+        try {
+            return parser.parseFrom(ByteBufUtil.getBytes(payload));
+        } catch (InvalidProtocolBufferException e) {
+            throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "malformed message: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.nyala.rpc;
+
+import io.nyala.common.MonotonicClock;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * The control event loop and its clock. Tasks run one at a time, never concurrently with a CONTROL handler, and must
+ * not block. Protocol logic that takes its time and threads from here runs unchanged in a simulation.
+ */
+public interface Scheduler extends Executor, MonotonicClock {
+    /** Runs task once after delay. */
+    Registration schedule(Duration delay, Runnable task);
+
+    /** Runs task with interval between the end of one run and the start of the next, so a pause causes no burst. */
+    Registration scheduleRepeating(Duration interval, Runnable task);
+}

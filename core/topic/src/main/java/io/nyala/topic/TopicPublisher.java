@@ -1,0 +1,204 @@
+package io.nyala.topic;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.InboundMessage;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.Scheduler;
+import io.nyala.topic.proto.TopicAcknowledgement;
+import io.nyala.topic.proto.TopicCursor;
+import io.nyala.topic.proto.TopicUpdate;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Pushes a topic to subscribers and answers fetches. A subscriber is a cursor and a send window, so a frozen one costs
+ * one window and delays nobody. Subscribers that lag are served after the current ones, from a shared byte budget.
+ * State is confined to the scheduler; public methods are thread-safe.
+ */
+public final class TopicPublisher {
+    static final int WINDOW_BYTES = 256 << 10;
+    static final int BATCH_BYTES = 64 << 10;
+    private static final int CATCH_UP_BYTES_PER_INTERVAL = 512 << 10;
+    private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(10);
+
+    private final Topic topic;
+    private final TopicSource source;
+    private final Scheduler scheduler;
+    private final Map<Connection, Subscription> subscriptions = new LinkedHashMap<>();
+    private final Set<Subscription> laggards = new LinkedHashSet<>();
+    private long publishedVersion;
+    private boolean catchUpScheduled;
+    private volatile boolean available = true;
+
+    private static final class Subscription {
+        final Connection connection;
+        final int id;
+        long epoch;
+        long version;
+        long unacknowledgedBytes;
+        Registration closeListener = () -> {};
+
+        Subscription(Connection connection, TopicCursor cursor) {
+            this.connection = connection;
+            this.id = cursor.getSubscriptionId();
+            this.epoch = cursor.getEpoch();
+            this.version = cursor.getVersion();
+        }
+    }
+
+    /** Starts to serve at once. A process has at most one publisher per topic, and may also subscribe to it. */
+    public TopicPublisher(RpcTransport transport, Topic topic, TopicSource source) {
+        this.topic = topic;
+        this.source = source;
+        this.scheduler = transport.getScheduler();
+        transport.registerHandler(topic.subscribeType, this::handleSubscribe);
+        transport.registerHandler(topic.acknowledgeType, this::handleAcknowledgement);
+        transport.registerHandler(topic.unsubscribeType, this::handleUnsubscribe);
+        transport.registerHandler(topic.fetchType, this::handleFetch);
+    }
+
+    /** Call after the source has gained versions. */
+    public void publishChanges() {
+        scheduler.execute(() -> {
+            long previousVersion = publishedVersion;
+            publishedVersion = source.getLastVersion();
+            for (Subscription subscription : subscriptions.values()) {
+                if (subscription.version >= previousVersion && !laggards.contains(subscription)) {
+                    sendUpdate(subscription);
+                }
+                enqueueIfLagging(subscription);
+            }
+        });
+    }
+
+    /** While unavailable, the publisher refuses fetches and sends its subscribers to their next publisher. */
+    public void setAvailable(boolean isAvailable) {
+        available = isAvailable;
+        if (!isAvailable) {
+            scheduler.execute(() -> {
+                for (Subscription subscription : List.copyOf(subscriptions.values())) {
+                    sendRefusal(subscription.connection, subscription.id);
+                    removeSubscription(subscription.connection);
+                }
+            });
+        }
+    }
+
+    private void handleSubscribe(InboundMessage message) {
+        Connection connection = message.getConnection();
+        Subscription subscription = new Subscription(connection, message.parsePayload(TopicCursor.parser()));
+        removeSubscription(connection);
+        if (!available) {
+            sendRefusal(connection, subscription.id);
+            return;
+        }
+        subscriptions.put(connection, subscription);
+        subscription.closeListener = connection.addCloseListener(_ -> removeSubscription(connection));
+        enqueueIfLagging(subscription);
+    }
+
+    private void handleAcknowledgement(InboundMessage message) {
+        TopicAcknowledgement acknowledgement = message.parsePayload(TopicAcknowledgement.parser());
+        Subscription subscription = subscriptions.get(message.getConnection());
+        if (subscription != null && subscription.id == acknowledgement.getSubscriptionId()) {
+            subscription.unacknowledgedBytes -= acknowledgement.getByteCount();
+            enqueueIfLagging(subscription);
+        }
+    }
+
+    private void handleUnsubscribe(InboundMessage message) {
+        removeSubscription(message.getConnection());
+    }
+
+    private void handleFetch(InboundMessage message) {
+        if (!available) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "topic " + topic + " is not available on this node");
+        }
+        TopicCursor cursor = message.parsePayload(TopicCursor.parser());
+        message.respond(buildUpdate(cursor.getEpoch(), cursor.getVersion()).build());
+    }
+
+    private void sendRefusal(Connection connection, int subscriptionId) {
+        connection.send(
+                topic.updateType,
+                TopicUpdate.newBuilder()
+                        .setSubscriptionId(subscriptionId)
+                        .setRefused(true)
+                        .build());
+    }
+
+    private void removeSubscription(Connection connection) {
+        Subscription subscription = subscriptions.remove(connection);
+        if (subscription != null) {
+            laggards.remove(subscription);
+            subscription.closeListener.close();
+        }
+    }
+
+    private boolean canSend(Subscription subscription) {
+        return subscription.unacknowledgedBytes < WINDOW_BYTES
+                && (subscription.epoch != source.getEpoch() || subscription.version < source.getLastVersion());
+    }
+
+    private void enqueueIfLagging(Subscription subscription) {
+        if (canSend(subscription)) {
+            laggards.add(subscription);
+            if (!catchUpScheduled) {
+                catchUpScheduled = true;
+                scheduler.schedule(CATCH_UP_INTERVAL, this::serveLaggards);
+            }
+        }
+    }
+
+    /** Sends one batch to each laggard in turn until the interval's budget is spent. */
+    private void serveLaggards() {
+        long budgetBytes = CATCH_UP_BYTES_PER_INTERVAL;
+        while (budgetBytes > 0 && !laggards.isEmpty()) {
+            Subscription subscription = laggards.iterator().next();
+            laggards.remove(subscription);
+            budgetBytes -= sendUpdate(subscription);
+            enqueueIfLagging(subscription);
+        }
+        catchUpScheduled = !laggards.isEmpty();
+        if (catchUpScheduled) {
+            scheduler.schedule(CATCH_UP_INTERVAL, this::serveLaggards);
+        }
+    }
+
+    /** Returns the number of bytes sent. */
+    private int sendUpdate(Subscription subscription) {
+        if (!canSend(subscription)) {
+            return 0;
+        }
+        TopicUpdate update = buildUpdate(subscription.epoch, subscription.version)
+                .setSubscriptionId(subscription.id)
+                .build();
+        subscription.epoch = update.getEpoch();
+        subscription.version = update.getVersion() + update.getDeltasCount();
+        subscription.unacknowledgedBytes += update.getSerializedSize();
+        subscription.connection.send(topic.updateType, update);
+        return update.getSerializedSize();
+    }
+
+    private TopicUpdate.Builder buildUpdate(long epoch, long version) {
+        long lastVersion = source.getLastVersion();
+        TopicUpdate.Builder update =
+                TopicUpdate.newBuilder().setEpoch(source.getEpoch()).setVersion(version);
+        boolean sameEpoch = epoch == update.getEpoch();
+        if (sameEpoch && version < lastVersion) {
+            update.addAllDeltas(source.readDeltasAfter(version, BATCH_BYTES));
+        }
+        if (!sameEpoch || (version < lastVersion && update.getDeltasCount() == 0)) {
+            TopicSnapshot snapshot = source.getSnapshot();
+            update.setVersion(snapshot.version()).setSnapshot(snapshot.payload());
+        }
+        return update.setRemainingCount(Math.max(0, lastVersion - update.getVersion() - update.getDeltasCount()));
+    }
+}
