@@ -13,7 +13,23 @@ public sealed interface Expression {
     DataType type();
 
     /** A column of a plan node. Its id is unique within a query; name is for display and is fixed for an id. */
-    record Column(int id, String name, DataType type) implements Expression {}
+    record Column(int id, String name, DataType type) implements Expression {
+        // The planner hashes columns constantly. The generated methods are slow before they are compiled, and their
+        // result differs between processes.
+        @Override
+        public int hashCode() {
+            return id;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return this == other
+                    || (other instanceof Column column
+                            && id == column.id
+                            && name.equals(column.name)
+                            && type.equals(column.type));
+        }
+    }
 
     /** A boxed value, as TypeKind documents. */
     record Literal(@Nullable Object value, DataType type) implements Expression {

@@ -1,0 +1,122 @@
+package io.nyala.plan;
+
+import com.google.protobuf.CodedInputStream;
+import io.nyala.plan.WireTags.NodeTag;
+import java.io.IOException;
+import java.util.List;
+
+/** Decodes the output of PlanWriter. It relies on Java's left-to-right evaluation of constructor arguments. */
+final class PlanReader extends ExpressionReader {
+    PlanReader(CodedInputStream input) {
+        super(input);
+    }
+
+    Fragment readFragment() throws IOException {
+        return new Fragment(
+                input.readUInt32(),
+                readNode(),
+                readEnum(Fragment.Placement.values()),
+                readEnum(Fragment.Output.values()),
+                readColumns(),
+                input.readInt64(),
+                input.readSInt32());
+    }
+
+    private PlanNode readNode() throws IOException {
+        return switch (readEnum(NodeTag.values())) {
+            case TABLE_SCAN -> readTableScan();
+            case VALUES -> new PlanNode.Values(readColumns(), readList(this::readExpressions));
+            case FILTER -> new PlanNode.Filter(readNode(), readExpression());
+            case PROJECT -> new PlanNode.Project(readNode(), readColumns(), readExpressions());
+            case UNNEST -> new PlanNode.Unnest(readNode(), readList(this::readSetCall), readNullableColumn());
+            case AGGREGATE ->
+                new PlanNode.Aggregate(
+                        readNode(),
+                        readColumns(),
+                        readList(this::readAggregateCall),
+                        readEnum(PlanNode.AggregateStep.values()));
+            case EXPAND -> new PlanNode.Expand(readNode(), readColumns(), readList(this::readExpressions));
+            case JOIN -> readJoin();
+            case WINDOW ->
+                new PlanNode.Window(readNode(), readColumns(), readSortKeys(), readList(this::readWindowCall));
+            case SORT -> new PlanNode.Sort(readNode(), readSortKeys());
+            case TOP_N -> new PlanNode.TopN(readNode(), readSortKeys(), input.readInt64());
+            case LIMIT -> new PlanNode.Limit(readNode(), input.readInt64(), input.readInt64());
+            case UNION_ALL ->
+                new PlanNode.UnionAll(readList(this::readNode), readList(this::readColumns), readColumns());
+            case RECURSIVE_UNION ->
+                new PlanNode.RecursiveUnion(
+                        input.readUInt32(), readNode(), readNode(), input.readBool(), readColumns());
+            case WORK_TABLE_SCAN -> new PlanNode.WorkTableScan(input.readUInt32(), readColumns());
+            case TABLE_WRITE ->
+                new PlanNode.TableWrite(
+                        readNode(),
+                        input.readInt64(),
+                        readList(this::readScanColumn),
+                        readList(input::readString),
+                        readColumn());
+            case REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns());
+        };
+    }
+
+    private PlanNode readTableScan() throws IOException {
+        return new PlanNode.TableScan(
+                input.readUInt32(),
+                input.readInt64(),
+                input.readString(),
+                readList(this::readScanColumn),
+                readExpression(),
+                readColumns(),
+                input.readBool());
+    }
+
+    private PlanNode readJoin() throws IOException {
+        return new PlanNode.Join(
+                readEnum(JoinKind.values()),
+                readNode(),
+                readNode(),
+                readList(() -> new JoinKey(readColumn(), readColumn(), readEnum(JoinKey.NullMatching.values()))),
+                readExpression(),
+                readNullableColumn());
+    }
+
+    private PlanNode.ScanColumn readScanColumn() throws IOException {
+        return new PlanNode.ScanColumn(readColumn(), input.readSInt32(), input.readSInt32());
+    }
+
+    private PlanNode.SetCall readSetCall() throws IOException {
+        return new PlanNode.SetCall(input.readString(), readExpressions(), readColumns());
+    }
+
+    private AggregateCall readAggregateCall() throws IOException {
+        return new AggregateCall(
+                input.readString(),
+                readColumns(),
+                readNullableColumn(),
+                input.readBool(),
+                readSortKeys(),
+                readColumns(),
+                readColumns());
+    }
+
+    private WindowCall readWindowCall() throws IOException {
+        return new WindowCall(input.readString(), readColumns(), readNullableColumn(), readFrame(), readColumn());
+    }
+
+    private WindowCall.Frame readFrame() throws IOException {
+        return new WindowCall.Frame(
+                readEnum(WindowCall.FrameUnit.values()),
+                readBound(),
+                readBound(),
+                readEnum(WindowCall.Exclusion.values()),
+                readNullableColumn());
+    }
+
+    private WindowCall.Bound readBound() throws IOException {
+        return new WindowCall.Bound(readEnum(WindowCall.BoundKind.values()), readNullableColumn());
+    }
+
+    private List<SortKey> readSortKeys() throws IOException {
+        return readList(() -> new SortKey(readColumn(), input.readBool(), input.readBool()));
+    }
+}

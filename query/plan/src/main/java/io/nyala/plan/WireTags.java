@@ -1,0 +1,41 @@
+package io.nyala.plan;
+
+/** The tags that precede encoded nodes and expressions. */
+final class WireTags {
+    private WireTags() {}
+
+    enum NodeTag {
+        TABLE_SCAN,
+        VALUES,
+        FILTER,
+        PROJECT,
+        UNNEST,
+        AGGREGATE,
+        EXPAND,
+        JOIN,
+        WINDOW,
+        SORT,
+        TOP_N,
+        LIMIT,
+        UNION_ALL,
+        RECURSIVE_UNION,
+        WORK_TABLE_SCAN,
+        TABLE_WRITE,
+        REMOTE_SOURCE
+    }
+
+    enum ExpressionTag {
+        COLUMN,
+        LITERAL,
+        CALL,
+        CAST,
+        COALESCE,
+        CASE,
+        COMPARISON,
+        AND,
+        OR,
+        NOT,
+        IS_NULL,
+        IN_LIST
+    }
+}
