@@ -1,0 +1,149 @@
+package io.nyala.vector;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one batch in the format of BatchCodec. Malformed input throws an unchecked exception. */
+final class BatchDecoder {
+    /** Bounds the allocation for a column of equal values, whose encoded size does not depend on its row count. */
+    private static final int MAX_ROW_COUNT = 1 << 24;
+
+    private final ByteBuffer input;
+
+    BatchDecoder(ByteBuffer bytes) {
+        input = bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    Batch decodeBatch() {
+        int rowCount = Objects.checkIndex(input.getInt(), MAX_ROW_COUNT + 1);
+        Vector[] columns = new Vector[Objects.checkIndex(input.getInt(), input.remaining() + 1)];
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            byte tag = input.get();
+            columns[columnIndex] = switch (tag) {
+                case BatchCodec.CONSTANT_TAG -> new ConstantVector(readFlatVector(input.get(), 1), rowCount);
+                case BatchCodec.DICTIONARY_TAG -> readDictionaryVector(rowCount);
+                default -> readFlatVector(tag, rowCount);
+            };
+        }
+        return new Batch(columns, rowCount);
+    }
+
+    private DictionaryVector readDictionaryVector(int rowCount) {
+        int entryCount = Objects.checkIndex(input.getInt(), rowCount + 1);
+        FlatVector dictionary = readFlatVector(input.get(), entryCount);
+        return new DictionaryVector(dictionary, readIndexes(rowCount, entryCount), rowCount);
+    }
+
+    private FlatVector readFlatVector(byte tag, int rowCount) {
+        boolean[] nulls = input.get() == 0 ? null : readNulls(rowCount);
+        return switch (tag) {
+            case BatchCodec.LONG_TAG -> new LongVector(readLongs(rowCount), nulls, rowCount);
+            case BatchCodec.DOUBLE_TAG -> {
+                ByteBuffer source = advanceInput(rowCount * 8);
+                double[] values = new double[rowCount];
+                source.asDoubleBuffer().get(values);
+                yield new DoubleVector(values, nulls, rowCount);
+            }
+            case BatchCodec.INT128_TAG ->
+                new Int128Vector(readLongs(rowCount), input.get() == 0 ? null : readLongs(rowCount), nulls, rowCount);
+            case BatchCodec.BYTES_TAG -> readStrings(nulls, rowCount);
+            case BatchCodec.OBJECT_TAG -> {
+                Object decoded = ValueCodec.decodeValue(UnsafeByteOperations.unsafeWrap(readBytes(input.getInt())));
+                if (!(decoded instanceof List<?> values) || values.size() != rowCount) {
+                    throw new IllegalArgumentException("expected a list of " + rowCount + " values");
+                }
+                yield new ObjectVector(values.toArray(), nulls, rowCount);
+            }
+            default -> throw new IllegalArgumentException("unknown vector tag " + tag);
+        };
+    }
+
+    private boolean[] readNulls(int rowCount) {
+        byte[] bitmap = readBytes(Math.ceilDiv(rowCount, 8));
+        boolean[] nulls = new boolean[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            nulls[row] = (bitmap[row >> 3] >> (row & 7) & 1) != 0;
+        }
+        return nulls;
+    }
+
+    private BytesVector readStrings(boolean @Nullable [] nulls, int rowCount) {
+        int[] lengths = readIndexes(rowCount, input.remaining());
+        int[] starts = new int[rowCount];
+        long byteCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            starts[row] = (int) byteCount;
+            byteCount += lengths[row];
+        }
+        return new BytesVector(
+                readBytes(Math.clamp(byteCount, 0, Integer.MAX_VALUE)), starts, lengths, nulls, rowCount);
+    }
+
+    private int[] readIndexes(int count, int bound) {
+        long[] values = readLongs(count);
+        int[] indexes = new int[count];
+        for (int index = 0; index < count; index++) {
+            indexes[index] = Objects.checkIndex((int) values[index], bound);
+        }
+        return indexes;
+    }
+
+    private long[] readLongs(int count) {
+        int width = input.get();
+        long minimum = input.getLong();
+        ByteBuffer source = advanceInput(count * width);
+        long[] values = new long[count];
+        switch (width) {
+            case 0 -> Arrays.fill(values, minimum);
+            case 1 -> widenBytes(source, minimum, values);
+            case 2 -> widenChars(source, minimum, values);
+            case 4 -> widenInts(source, minimum, values);
+            case 8 -> source.asLongBuffer().get(values);
+            default -> throw new IllegalArgumentException("unexpected integer width " + width);
+        }
+        return values;
+    }
+
+    private static void widenBytes(ByteBuffer source, long minimum, long[] values) {
+        byte[] offsets = new byte[values.length];
+        source.get(offsets);
+        for (int index = 0; index < offsets.length; index++) {
+            values[index] = minimum + (offsets[index] & 0xFF);
+        }
+    }
+
+    private static void widenChars(ByteBuffer source, long minimum, long[] values) {
+        char[] offsets = new char[values.length];
+        source.asCharBuffer().get(offsets);
+        for (int index = 0; index < offsets.length; index++) {
+            values[index] = minimum + offsets[index];
+        }
+    }
+
+    private static void widenInts(ByteBuffer source, long minimum, long[] values) {
+        int[] offsets = new int[values.length];
+        source.asIntBuffer().get(offsets);
+        for (int index = 0; index < offsets.length; index++) {
+            values[index] = minimum + Integer.toUnsignedLong(offsets[index]);
+        }
+    }
+
+    private byte[] readBytes(int byteCount) {
+        ByteBuffer source = advanceInput(byteCount);
+        byte[] bytes = new byte[byteCount];
+        source.get(bytes);
+        return bytes;
+    }
+
+    /** Returns a view of the next byteCount bytes and moves past them. */
+    private ByteBuffer advanceInput(int byteCount) {
+        ByteBuffer view = input.slice(input.position(), byteCount).order(ByteOrder.LITTLE_ENDIAN);
+        input.position(input.position() + byteCount);
+        return view;
+    }
+}

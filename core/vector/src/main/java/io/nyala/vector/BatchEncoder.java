@@ -1,0 +1,184 @@
+package io.nyala.vector;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one batch in the format of BatchCodec. */
+final class BatchEncoder {
+    private final Batch batch;
+    private ByteBuffer output;
+
+    BatchEncoder(Batch batch) {
+        this.batch = batch;
+        int initialBytes = Math.clamp((batch.rowCount() * 4L + 32) * batch.columns().length, 16, 1 << 22);
+        output = ByteBuffer.allocate(initialBytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    ByteString encodeBatch() {
+        output.putInt(batch.rowCount()).putInt(batch.columns().length);
+        for (Vector column : batch.columns()) {
+            switch (column) {
+                case FlatVector vector -> writeFlatVector(vector, batch.rowCount());
+                case DictionaryVector vector -> writeDictionaryVector(vector, batch.rowCount());
+                case ConstantVector vector -> {
+                    reserveBytes(1).put(BatchCodec.CONSTANT_TAG);
+                    writeFlatVector(vector.value(), 1);
+                }
+            }
+        }
+        return UnsafeByteOperations.unsafeWrap(output.array(), 0, output.position());
+    }
+
+    private void writeDictionaryVector(DictionaryVector vector, int rowCount) {
+        FlatVector dictionary = vector.dictionary();
+        boolean hasWideValues = dictionary instanceof BytesVector || dictionary instanceof ObjectVector;
+        if (!hasWideValues || dictionary.size() > 4L * rowCount) {
+            writeFlatVector(vector.toFlat(), rowCount);
+            return;
+        }
+        int[] newIdsPlusOne = new int[dictionary.size()];
+        int[] usedIds = new int[Math.min(rowCount, dictionary.size())];
+        int usedCount = 0;
+        long[] newIds = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            int id = vector.ids()[row];
+            if (newIdsPlusOne[id] == 0) {
+                usedIds[usedCount++] = id;
+                newIdsPlusOne[id] = usedCount;
+            }
+            newIds[row] = newIdsPlusOne[id] - 1L;
+        }
+        if (usedCount > rowCount - rowCount / 4) {
+            writeFlatVector(vector.toFlat(), rowCount);
+            return;
+        }
+        reserveBytes(5).put(BatchCodec.DICTIONARY_TAG).putInt(usedCount);
+        writeFlatVector(dictionary.gatherRows(usedIds, usedCount), usedCount);
+        writeLongs(newIds, rowCount);
+    }
+
+    private void writeFlatVector(FlatVector flatVector, int rowCount) {
+        switch (flatVector) {
+            case LongVector vector -> {
+                writeHeader(BatchCodec.LONG_TAG, vector.nulls(), rowCount);
+                writeLongs(vector.values(), rowCount);
+            }
+            case DoubleVector vector -> {
+                writeHeader(BatchCodec.DOUBLE_TAG, vector.nulls(), rowCount);
+                advanceOutput(rowCount * 8L).asDoubleBuffer().put(vector.values(), 0, rowCount);
+            }
+            case Int128Vector vector -> {
+                writeHeader(BatchCodec.INT128_TAG, vector.nulls(), rowCount);
+                writeLongs(vector.low(), rowCount);
+                long[] high = vector.high();
+                reserveBytes(1).put((byte) (high == null ? 0 : 1));
+                if (high != null) {
+                    writeLongs(high, rowCount);
+                }
+            }
+            case BytesVector vector -> {
+                writeHeader(BatchCodec.BYTES_TAG, vector.nulls(), rowCount);
+                writeStrings(vector, rowCount);
+            }
+            case ObjectVector vector -> {
+                writeHeader(BatchCodec.OBJECT_TAG, vector.nulls(), rowCount);
+                Object[] values = new Object[rowCount];
+                Arrays.setAll(values, row -> vector.isNull(row) ? null : vector.values()[row]);
+                ByteString bytes = ValueCodec.encodeValue(Arrays.asList(values));
+                bytes.copyTo(reserveBytes(4L + bytes.size()).putInt(bytes.size()));
+            }
+        }
+    }
+
+    private void writeHeader(byte tag, boolean @Nullable [] nulls, int rowCount) {
+        reserveBytes(2).put(tag).put((byte) (nulls == null ? 0 : 1));
+        if (nulls != null) {
+            byte[] bitmap = new byte[Math.ceilDiv(rowCount, 8)];
+            for (int row = 0; row < rowCount; row++) {
+                bitmap[row >> 3] = (byte) (bitmap[row >> 3] | (nulls[row] ? 1 : 0) << (row & 7));
+            }
+            reserveBytes(bitmap.length).put(bitmap);
+        }
+    }
+
+    private void writeStrings(BytesVector vector, int rowCount) {
+        long[] lengths = new long[rowCount];
+        long byteCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            lengths[row] = vector.isNull(row) ? 0 : vector.lengths()[row];
+            byteCount += lengths[row];
+        }
+        writeLongs(lengths, rowCount);
+        byte[] target = reserveBytes(byteCount).array();
+        int position = output.position();
+        for (int row = 0; row < rowCount; row++) {
+            System.arraycopy(vector.data(), vector.starts()[row], target, position, (int) lengths[row]);
+            position += (int) lengths[row];
+        }
+        output.position(position);
+    }
+
+    private void writeLongs(long[] values, int count) {
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (int index = 0; index < count; index++) {
+            minimum = Math.min(minimum, values[index]);
+            maximum = Math.max(maximum, values[index]);
+        }
+        int byteCount = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum), Byte.SIZE);
+        int width = byteCount <= 2 ? byteCount : byteCount <= 4 ? 4 : 8;
+        reserveBytes(9).put((byte) width).putLong(minimum);
+        ByteBuffer target = advanceOutput((long) count * width);
+        switch (width) {
+            case 0 -> {}
+            case 1 -> target.put(narrowToBytes(values, count, minimum));
+            case 2 -> target.asCharBuffer().put(narrowToChars(values, count, minimum));
+            case 4 -> target.asIntBuffer().put(narrowToInts(values, count, minimum));
+            default -> target.asLongBuffer().put(values, 0, count);
+        }
+    }
+
+    private static byte[] narrowToBytes(long[] values, int count, long minimum) {
+        byte[] offsets = new byte[count];
+        for (int index = 0; index < count; index++) {
+            offsets[index] = (byte) (values[index] - minimum);
+        }
+        return offsets;
+    }
+
+    private static char[] narrowToChars(long[] values, int count, long minimum) {
+        char[] offsets = new char[count];
+        for (int index = 0; index < count; index++) {
+            offsets[index] = (char) (values[index] - minimum);
+        }
+        return offsets;
+    }
+
+    private static int[] narrowToInts(long[] values, int count, long minimum) {
+        int[] offsets = new int[count];
+        for (int index = 0; index < count; index++) {
+            offsets[index] = (int) (values[index] - minimum);
+        }
+        return offsets;
+    }
+
+    /** Returns a view of the next byteCount bytes and moves past them. */
+    private ByteBuffer advanceOutput(long byteCount) {
+        ByteBuffer view = reserveBytes(byteCount).slice().order(ByteOrder.LITTLE_ENDIAN);
+        output.position(output.position() + (int) byteCount);
+        return view;
+    }
+
+    private ByteBuffer reserveBytes(long byteCount) {
+        if (byteCount > output.remaining()) {
+            int capacity = VectorBuilder.getGrownCapacity(output.capacity(), output.position() + byteCount);
+            output =
+                    ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(output.flip());
+        }
+        return output;
+    }
+}

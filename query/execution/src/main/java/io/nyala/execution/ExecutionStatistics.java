@@ -1,0 +1,32 @@
+package io.nyala.execution;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The work of one query attempt on one node.
+ *
+ * @param cpuNanos the time that its tasks held a pool thread
+ * @param queuedNanos the time that it had a runnable task and waited for a pool thread
+ * @param scannedRowCount the rows that table scans have emitted
+ */
+public record ExecutionStatistics(
+        long cpuNanos,
+        long queuedNanos,
+        long peakMemoryBytes,
+        long scannedRowCount,
+        List<FragmentStatistics> fragments) {
+    /**
+     * Times count from ExecutionEngine.startQuery, and are 0 until the event has happened.
+     *
+     * @param instanceCount the greatest number of tasks in one pipeline
+     * @param startNanos when the fragment had been compiled and the tasks of its first pipelines were runnable
+     * @param operators one entry per plan node, in pre-order: a node, then each of getInputs()
+     */
+    public record FragmentStatistics(
+            int fragmentId, int instanceCount, long startNanos, long endNanos, List<OperatorStatistics> operators) {}
+
+    /** @param outputBytes the size of the output with 8 bytes per number, estimated from a sample of the strings */
+    public record OperatorStatistics(
+            long outputRowCount, long outputBytes, long cpuNanos, Map<String, Long> counters) {}
+}

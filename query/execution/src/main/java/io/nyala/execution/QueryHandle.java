@@ -1,0 +1,19 @@
+package io.nyala.execution;
+
+import io.nyala.common.NyalaException;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's part of one query attempt. Thread-safe; no method blocks. */
+public interface QueryHandle {
+    /**
+     * Completes when every fragment has ended and released its resources, or exceptionally with the first
+     * NyalaException. Callbacks may run on a pool thread and must not block.
+     */
+    CompletableFuture<Void> getCompletionFuture();
+
+    /** Stops every fragment and fails the completion future with cause, unless the query has already ended. */
+    void cancelQuery(NyalaException cause);
+
+    /** Returns the progress so far, or the final figures once the completion future is done. */
+    ExecutionStatistics getStatistics();
+}

@@ -1,0 +1,45 @@
+package io.nyala.execution.memory;
+
+import io.nyala.common.NyalaException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The heap bytes that one data structure retains. Reserve before a large allocation. Thread-safe. */
+public final class MemoryReservation implements AutoCloseable {
+    /** The pool's lock is taken only when a reservation crosses a multiple of this size. */
+    private static final long GRANULE_BYTES = 32 * 1024;
+
+    private final QueryMemory query;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    MemoryReservation(QueryMemory query) {
+        this.query = query;
+    }
+
+    /** Sets the size. Throws OUT_OF_MEMORY, and keeps the old size, if the query or the worker is at its limit. */
+    public void setBytes(long byteCount) {
+        updatePool(usedBytes.getAndSet(byteCount), byteCount);
+    }
+
+    /** Like setBytes, relative to the current size. deltaBytes may be negative. */
+    public void addBytes(long deltaBytes) {
+        long oldBytes = usedBytes.getAndAdd(deltaBytes);
+        updatePool(oldBytes, oldBytes + deltaBytes);
+    }
+
+    @Override
+    public void close() {
+        setBytes(0);
+    }
+
+    private void updatePool(long oldBytes, long newBytes) {
+        long deltaBytes = (newBytes / GRANULE_BYTES - oldBytes / GRANULE_BYTES) * GRANULE_BYTES;
+        if (deltaBytes != 0) {
+            try {
+                query.pool.changeReservation(query, deltaBytes);
+            } catch (NyalaException e) {
+                usedBytes.addAndGet(oldBytes - newBytes);
+                throw e;
+            }
+        }
+    }
+}
