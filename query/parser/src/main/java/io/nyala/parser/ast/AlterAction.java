@@ -1,0 +1,34 @@
+package io.nyala.parser.ast;
+
+import java.util.List;
+
+/** One change of an ALTER TABLE or ALTER VIEW statement. */
+public sealed interface AlterAction {
+    record AddColumn(Statement.ColumnDefinition column, boolean ifNotExists) implements AlterAction {}
+
+    record DropColumn(String name, boolean ifExists, boolean isCascade) implements AlterAction {}
+
+    record RenameColumn(String name, String newName) implements AlterAction {}
+
+    record SetColumnType(String name, TypeName type) implements AlterAction {}
+
+    /** SET NOT NULL or DROP NOT NULL. */
+    record SetNotNull(String name, boolean isNotNull) implements AlterAction {}
+
+    record Rename(String newName) implements AlterAction {}
+
+    record SetSchema(String schemaName) implements AlterAction {}
+
+    record SetOwner(String roleName) implements AlterAction {}
+
+    /** @param operator one of =, &lt;&gt;, &lt;, &lt;=, &gt; and &gt;=. IS NULL is = with a NULL constant */
+    record PartitionFilter(String columnName, String operator, SqlExpression value) {}
+
+    /** Drops every partition that satisfies all filters. */
+    record DropPartition(List<PartitionFilter> filters, boolean ifExists) implements AlterAction {}
+
+    record ImportFiles(String path) implements AlterAction {}
+
+    /** ALTER TABLE t COMPACT. */
+    record Compact() implements AlterAction {}
+}

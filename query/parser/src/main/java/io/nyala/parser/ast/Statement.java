@@ -1,0 +1,188 @@
+package io.nyala.parser.ast;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement. The parser refuses PostgreSQL statements and clauses that have no node here with 0A000. */
+public sealed interface Statement {
+    /** SELECT, VALUES, TABLE or WITH. */
+    record Select(Query query) implements Statement {}
+
+    /** @param columnNames empty if the statement lists none. DEFAULT VALUES is a source of one row without columns */
+    record Insert(QualifiedName table, List<String> columnNames, Query source, boolean isOverwrite)
+            implements Statement {}
+
+    record Explain(Statement statement, boolean isAnalyze, boolean isVerbose) implements Statement {}
+
+    /**
+     * COPY table FROM STDIN.
+     *
+     * @param options by lower-case name, with the legacy syntax converted: CSV becomes format=csv. An option without
+     *     a value is "true". A column list is joined by commas, and an asterisk is "*"
+     */
+    record CopyFrom(QualifiedName table, List<String> columnNames, Map<String, String> options) implements Statement {}
+
+    /** COPY ... TO STDOUT. The parser converts a table and column list to a query. Options are as in CopyFrom. */
+    record CopyTo(Query query, Map<String, String> options) implements Statement {}
+
+    record ColumnDefinition(String name, TypeName type, boolean isNotNull, int position) {}
+
+    record CreateTable(
+            QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<String> partitionColumns)
+            implements Statement {}
+
+    /** Also SELECT INTO. @param columnNames replaces the names of the first columns of query */
+    record CreateTableAs(
+            QualifiedName name,
+            boolean ifNotExists,
+            List<String> columnNames,
+            List<String> partitionColumns,
+            Query query,
+            boolean hasData)
+            implements Statement {}
+
+    /** @param queryText the source text of query */
+    record CreateView(QualifiedName name, boolean isReplace, List<String> columnNames, Query query, String queryText)
+            implements Statement {}
+
+    record CreateSchema(
+            String name, boolean ifNotExists, @Nullable String owner) implements Statement {}
+
+    record CreateIndex(@Nullable String name, QualifiedName table, List<String> columnNames, boolean isUnique)
+            implements Statement {}
+
+    enum ObjectKind {
+        TABLE,
+        VIEW,
+        SCHEMA,
+        INDEX,
+        ROLE
+    }
+
+    record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade) implements Statement {}
+
+    record Truncate(List<QualifiedName> tables) implements Statement {}
+
+    /** ALTER TABLE, ALTER VIEW or ALTER SCHEMA. A schema accepts Rename and SetOwner only. */
+    record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<AlterAction> actions)
+            implements Statement {}
+
+    /** ANALYZE or VACUUM. @param command "ANALYZE" or "VACUUM" */
+    record Maintenance(String command, List<QualifiedName> tables) implements Statement {}
+
+    /** CALL name(arguments). */
+    record CallProcedure(QualifiedName name, List<SqlExpression> arguments) implements Statement {}
+
+    /** Each null field is left at its default or current value. PASSWORD NULL is the empty password. */
+    record RoleOptions(
+            @Nullable Boolean canLogin,
+            @Nullable Boolean isSuperuser,
+            @Nullable String password) {
+        @Override
+        public String toString() {
+            return "RoleOptions[canLogin=" + canLogin + ", isSuperuser=" + isSuperuser + "]";
+        }
+    }
+
+    /** CREATE ROLE, or CREATE USER, for which canLogin defaults to true. */
+    record CreateRole(String name, RoleOptions options, List<String> memberOf) implements Statement {}
+
+    record AlterRole(String name, RoleOptions options) implements Statement {}
+
+    enum GrantTarget {
+        TABLE,
+        SCHEMA,
+        ALL_TABLES_IN_SCHEMA
+    }
+
+    /**
+     * GRANT or REVOKE of privileges.
+     *
+     * @param privileges upper-case keywords, such as SELECT; empty for ALL PRIVILEGES
+     * @param grantees role names; PUBLIC is "public"
+     */
+    record GrantPrivileges(
+            boolean isRevoke,
+            List<String> privileges,
+            GrantTarget target,
+            List<QualifiedName> objects,
+            List<String> grantees)
+            implements Statement {}
+
+    record GrantRoles(boolean isRevoke, List<String> roles, List<String> members) implements Statement {}
+
+    /**
+     * SET. TIME ZONE is "timezone", SCHEMA is "search_path", NAMES is "client_encoding", ROLE is "role", and SESSION
+     * AUTHORIZATION is "session_authorization". Names are in lower case.
+     *
+     * @param values without quotes; empty for DEFAULT
+     */
+    record SetVariable(String name, List<String> values, boolean isLocal) implements Statement {}
+
+    /** @param name null for RESET ALL */
+    record ResetVariable(@Nullable String name) implements Statement {}
+
+    /** @param name null for SHOW ALL. TRANSACTION ISOLATION LEVEL is "transaction_isolation" */
+    record ShowVariable(@Nullable String name) implements Statement {}
+
+    /** SHOW TABLES [FROM schemaName] [LIKE pattern]. */
+    record ShowTables(@Nullable String schemaName, @Nullable String pattern) implements Statement {}
+
+    record ShowSchemas() implements Statement {}
+
+    record ShowPartitions(QualifiedName table) implements Statement {}
+
+    /** SHOW CREATE TABLE or SHOW CREATE VIEW. */
+    record ShowCreate(QualifiedName name) implements Statement {}
+
+    /** DESCRIBE, or SHOW COLUMNS FROM. */
+    record Describe(QualifiedName name) implements Statement {}
+
+    /** Each field is null if not specified. @param isolationLevel in lower case, such as "read committed" */
+    record TransactionModes(
+            @Nullable String isolationLevel, @Nullable Boolean isReadOnly) {}
+
+    /** @param isStart whether it is spelled START TRANSACTION, which is then the command tag */
+    record Begin(TransactionModes modes, boolean isStart) implements Statement {}
+
+    record Commit(boolean isChained) implements Statement {}
+
+    record Rollback(boolean isChained) implements Statement {}
+
+    /** @param isSessionDefault true for SET SESSION CHARACTERISTICS AS TRANSACTION */
+    record SetTransaction(TransactionModes modes, boolean isSessionDefault) implements Statement {}
+
+    record Savepoint(String name) implements Statement {}
+
+    record ReleaseSavepoint(String name) implements Statement {}
+
+    record RollbackToSavepoint(String name) implements Statement {}
+
+    record DeclareCursor(String name, Query query, boolean isBinary, boolean isScrollable, boolean isHoldable)
+            implements Statement {}
+
+    /** NEXT, PRIOR and ALL are FORWARD or BACKWARD with a count. FIRST and LAST are ABSOLUTE 1 and -1. */
+    enum FetchDirection {
+        FORWARD,
+        BACKWARD,
+        ABSOLUTE,
+        RELATIVE
+    }
+
+    /** FETCH or MOVE. @param rowCount Long.MAX_VALUE for ALL; not negative for FORWARD and BACKWARD */
+    record Fetch(String cursorName, FetchDirection direction, long rowCount, boolean isMove) implements Statement {}
+
+    /** @param name null for CLOSE ALL */
+    record CloseCursor(@Nullable String name) implements Statement {}
+
+    record Prepare(String name, List<TypeName> parameterTypes, ParsedStatement statement) implements Statement {}
+
+    record Execute(String name, List<SqlExpression> arguments) implements Statement {}
+
+    /** @param name null for DEALLOCATE ALL */
+    record Deallocate(@Nullable String name) implements Statement {}
+
+    /** @param target ALL, PLANS, SEQUENCES or TEMP */
+    record Discard(String target) implements Statement {}
+}

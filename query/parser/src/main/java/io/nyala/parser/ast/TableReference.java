@@ -1,0 +1,41 @@
+package io.nyala.parser.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An item of FROM. */
+public sealed interface TableReference {
+    /** @param columnNames replaces the names of the first columns */
+    record Alias(String name, List<String> columnNames, int position) {}
+
+    /** A table, view or common table expression. */
+    record NamedRelation(QualifiedName name, @Nullable Alias alias) implements TableReference {}
+
+    record DerivedTable(
+            Query query, boolean isLateral, @Nullable Alias alias) implements TableReference {}
+
+    /** One function call, or the calls of ROWS FROM. */
+    record FunctionTable(
+            List<SqlExpression> calls,
+            boolean hasOrdinality,
+            @Nullable Alias alias) implements TableReference {}
+
+    enum JoinType {
+        INNER,
+        LEFT,
+        RIGHT,
+        FULL
+    }
+
+    /** A cross join is an INNER join with no condition and no USING columns that is not natural. */
+    record JoinedTable(
+            JoinType type,
+            TableReference left,
+            TableReference right,
+            @Nullable SqlExpression condition,
+            List<String> usingColumns,
+            boolean isNatural,
+            @Nullable Alias alias,
+            int position)
+            implements TableReference {}
+}
