@@ -6,6 +6,7 @@ import io.nyala.parser.ast.TypeName;
 import java.util.List;
 
 /** Parses PostgreSQL's dialect. Errors are NyalaExceptions with a position. All methods are thread-safe. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class SqlParser {
     private SqlParser() {}
 
