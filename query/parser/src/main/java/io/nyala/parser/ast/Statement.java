@@ -32,7 +32,11 @@ public sealed interface Statement {
             QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<String> partitionColumns)
             implements Statement {}
 
-    /** Also SELECT INTO. @param columnNames replaces the names of the first columns of query */
+    /**
+     * Also SELECT INTO.
+     *
+     * @param columnNames replaces the names of the first columns of query
+     */
     record CreateTableAs(
             QualifiedName name,
             boolean ifNotExists,
@@ -68,7 +72,11 @@ public sealed interface Statement {
     record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<AlterAction> actions)
             implements Statement {}
 
-    /** ANALYZE or VACUUM. @param command "ANALYZE" or "VACUUM" */
+    /**
+     * ANALYZE or VACUUM.
+     *
+     * @param command "ANALYZE" or "VACUUM"
+     */
     record Maintenance(String command, List<QualifiedName> tables) implements Statement {}
 
     /** CALL name(arguments). */
@@ -139,7 +147,11 @@ public sealed interface Statement {
     /** DESCRIBE, or SHOW COLUMNS FROM. */
     record Describe(QualifiedName name) implements Statement {}
 
-    /** Each field is null if not specified. @param isolationLevel in lower case, such as "read committed" */
+    /**
+     * Each field is null if not specified.
+     *
+     * @param isolationLevel in lower case, such as "read committed"
+     */
     record TransactionModes(
             @Nullable String isolationLevel, @Nullable Boolean isReadOnly) {}
 
@@ -170,7 +182,11 @@ public sealed interface Statement {
         RELATIVE
     }
 
-    /** FETCH or MOVE. @param rowCount Long.MAX_VALUE for ALL; not negative for FORWARD and BACKWARD */
+    /**
+     * FETCH or MOVE.
+     *
+     * @param rowCount Long.MAX_VALUE for ALL; not negative for FORWARD and BACKWARD
+     */
     record Fetch(String cursorName, FetchDirection direction, long rowCount, boolean isMove) implements Statement {}
 
     /** @param name null for CLOSE ALL */
