@@ -1,0 +1,120 @@
+package io.nyala.metadata;
+
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One operation on the metadata. A commit applies a list of them in order, all or none. Changes name objects by id and
+ * are validated against the state at commit time, with PostgreSQL's SQLSTATEs; an object that has been dropped
+ * meanwhile is an error. Privileges are the caller's to check. New ids come from MetadataService.allocateObjectId.
+ */
+public interface Change {
+    record CreateSchema(int schemaId, String name, int ownerId) implements Change {}
+
+    record RenameSchema(int schemaId, String newName) implements Change {}
+
+    record DropSchema(int schemaId, boolean cascade) implements Change {}
+
+    /** @param columns with ids 1, 2, and so on */
+    record CreateTable(
+            int tableId, int schemaId, String name, int ownerId, List<Column> columns, List<Integer> partitionColumnIds)
+            implements Change {}
+
+    /** Replaces the definition if a view with viewId exists. */
+    record CreateView(int viewId, int schemaId, String name, int ownerId, ViewDefinition definition)
+            implements Change {}
+
+    /** Drops a table or view, and with cascade the views that depend on it. */
+    record DropRelation(int relationId, boolean cascade) implements Change {}
+
+    /** Renames a table or view, moves it to another schema, or both. */
+    record RenameRelation(int relationId, int newSchemaId, String newName) implements Change {}
+
+    /** @param objectId a schema or relation */
+    record SetOwner(int objectId, int ownerId) implements Change {}
+
+    /**
+     * notNull is accepted only while the table is empty.
+     *
+     * @param columnId from TableMetadata.getNextColumnId if later changes of the same commit name the column, in which case a
+     *     concurrent ADD COLUMN is a serialization failure; otherwise 0, which takes the next id at commit time
+     */
+    record AddColumn(int tableId, int columnId, String name, DataType type, boolean notNull) implements Change {}
+
+    record DropColumn(int tableId, int columnId, boolean cascade) implements Change {}
+
+    record RenameColumn(int tableId, int columnId, String newName) implements Change {}
+
+    /** Accepts only the conversions of TypeWidening. Existing files keep the narrower type. */
+    record AlterColumnType(int tableId, int columnId, DataType newType) implements Change {}
+
+    record DropNotNull(int tableId, int columnId) implements Change {}
+
+    /** Conflicts with no other append and no ALTER, except the addition of a NOT NULL column. */
+    record AddFiles(int tableId, List<NewFile> files, WriteStatistics statistics) implements Change {}
+
+    /**
+     * Replaces the partitions that files belong to, or all of an unpartitioned table.
+     *
+     * @param baseFingerprint identifies the files that are replaced; any others mean a serialization failure
+     */
+    record OverwritePartitions(int tableId, List<NewFile> files, WriteStatistics statistics, long baseFingerprint)
+            implements Change {
+        /** @param baseTable the table in the snapshot that the statement read */
+        public static OverwritePartitions of(TableMetadata baseTable, List<NewFile> files, WriteStatistics statistics) {
+            List<DataFile> replacedFiles = baseTable.getPartitionKey().isEmpty()
+                    ? baseTable.findFiles(Map.of())
+                    : baseTable.findPartitionFiles(
+                            files.stream().map(NewFile::partitionValues).toList());
+            return new OverwritePartitions(
+                    baseTable.getId(), files, statistics, FileIds.computeFingerprint(replacedFiles));
+        }
+    }
+
+    /** Drops every partition whose key columns equal the given nullable values. An empty map truncates the table. */
+    record DropPartitions(int tableId, Map<Integer, Object> valuesByColumnId) implements Change {}
+
+    /**
+     * A serialization failure unless the matching files are still those of the base table. A transaction puts it ahead
+     * of DropPartitions, so that COMMIT cannot erase a load that was acknowledged after the statement.
+     */
+    record VerifyPartitions(int tableId, Map<Integer, Object> valuesByColumnId, long baseFingerprint)
+            implements Change {
+        public static VerifyPartitions of(TableMetadata baseTable, Map<Integer, Object> valuesByColumnId) {
+            return new VerifyPartitions(
+                    baseTable.getId(),
+                    valuesByColumnId,
+                    FileIds.computeFingerprint(baseTable.findFiles(valuesByColumnId)));
+        }
+    }
+
+    /** Compaction: a serialization failure unless every removed file is still in the table. Row totals must be equal. */
+    record ReplaceFiles(int tableId, List<Long> removedFileIds, List<NewFile> addedFiles) implements Change {}
+
+    /** Turns the whole commit into a no-op if this table already has the label. */
+    record RecordLabel(int tableId, String label) implements Change {}
+
+    /**
+     * Repair or draining: states that workerNames hold every file of the set. A serialization failure if the set's
+     * modifiedVersion is no longer baseModifiedVersion. Workers that leave the set delete their copies after the grace period.
+     */
+    record UpdateReplicaSet(int replicaSetId, long baseModifiedVersion, List<String> workerNames) implements Change {}
+
+    record SetWorkerState(String workerName, WorkerState state) implements Change {}
+
+    record CreateRole(Role role) implements Change {}
+
+    /** Replaces the name, attributes and password of the role with the same id, and keeps its memberships. */
+    record AlterRole(Role role) implements Change {}
+
+    /** Refused while the role owns an object or holds a privilege. */
+    record DropRole(int roleId) implements Change {}
+
+    /** GRANT or REVOKE of the role groupId for the role memberId. */
+    record SetMembership(int groupId, int memberId, boolean granted) implements Change {}
+
+    /** GRANT or REVOKE on a schema or relation. */
+    record SetPrivileges(int objectId, int granteeId, Set<Privilege> privileges, boolean granted) implements Change {}
+}

@@ -1,0 +1,41 @@
+package io.nyala.metadata;
+
+import io.nyala.vector.Vector;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable, packed list of a table's files, sorted by partition values. One partition may span manifests. */
+public interface Manifest {
+    int getFileCount();
+
+    long getTotalRowCount();
+
+    long getTotalSizeBytes();
+
+    /** Returns the least non-NULL value of the partition key column at keyIndex, or null if all are NULL. */
+    @Nullable
+    Object getKeyMinimum(int keyIndex);
+
+    @Nullable
+    Object getKeyMaximum(int keyIndex);
+
+    boolean hasNullKey(int keyIndex);
+
+    /** Decodes the partition key column at keyIndex, with one row per file. */
+    Vector getKeyVector(int keyIndex);
+
+    long getFileId(int fileIndex);
+
+    long getSizeBytes(int fileIndex);
+
+    long getRowCount(int fileIndex);
+
+    int getReplicaSetId(int fileIndex);
+
+    DataFile getFile(int fileIndex);
+
+    default List<DataFile> getFiles() {
+        return IntStream.range(0, getFileCount()).mapToObj(this::getFile).toList();
+    }
+}

@@ -1,0 +1,46 @@
+package io.nyala.metadata;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A worker's access to the metadata. Methods that return no future block, for at most 15 s each, and throw
+ * NyalaException. CANNOT_CONNECT_NOW means that the catalog or the witnesses were unreachable and nothing was changed.
+ */
+public interface MetadataService {
+    /** Returns the local snapshot at once. It may lack acknowledged commits. */
+    MetadataSnapshot getSnapshot();
+
+    /**
+     * Returns a snapshot that has at least minVersion and every sync commit acknowledged before this call. The future
+     * may complete on an event loop, so dependent stages must not block. It fails within 15 s.
+     *
+     * @param allowStale whether to use the local snapshot if neither the witnesses nor the catalog can be reached
+     */
+    CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale);
+
+    /** listener receives new snapshots in order, possibly skipping versions, and must not block. */
+    void addSnapshotListener(Consumer<MetadataSnapshot> listener);
+
+    /** Sets the one listener, which also receives the records replayed since the start. It must not block. */
+    void setDeletionListener(Consumer<FileDeletion> listener);
+
+    /** Returns an id for a new schema, relation or role. */
+    int allocateObjectId();
+
+    /** Opens a write and returns its id for FileIds.createFileId. commitChanges or abortWrite must close it. */
+    long beginWrite();
+
+    /**
+     * Applies changes atomically and exactly once, and closes writeIds, whose files outside changes are then deleted.
+     * Any error aborts writeIds, except STATEMENT_COMPLETION_UNKNOWN, after which the commit may or may not be applied.
+     *
+     * @param writeIds must include the write of every new file
+     * @param sync whether to return only once every coordinator's later queries see the commit
+     */
+    CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync);
+
+    /** Aborts the write in the background, unless it has been committed. Never blocks or throws. */
+    void abortWrite(long writeId);
+}

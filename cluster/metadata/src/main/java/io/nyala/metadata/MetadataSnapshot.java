@@ -1,0 +1,79 @@
+package io.nyala.metadata;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The complete metadata at one version. Immutable; holding it pins that version. */
+public interface MetadataSnapshot {
+    /** Ids below this value are reserved for built-in objects. */
+    int FIRST_OBJECT_ID = 16384;
+
+    long getVersion();
+
+    /**
+     * Returns this snapshot with changes applied and the same version, as a transaction sees it. Throws the
+     * NyalaException that a commit would return.
+     */
+    MetadataSnapshot withUncommitted(List<? extends Change> changes);
+
+    Collection<Schema> getSchemas();
+
+    Optional<Schema> findSchema(String name);
+
+    Optional<Schema> findSchema(int schemaId);
+
+    /** Returns all tables and views in id order. */
+    Collection<Relation> getRelations();
+
+    Optional<Relation> findRelation(int relationId);
+
+    Optional<Relation> findRelation(int schemaId, String name);
+
+    default Optional<Relation> findRelation(String schemaName, String name) {
+        return findSchema(schemaName).flatMap(schema -> findRelation(schema.id(), name));
+    }
+
+    default Optional<TableMetadata> findTable(int tableId) {
+        return findRelation(tableId).filter(TableMetadata.class::isInstance).map(TableMetadata.class::cast);
+    }
+
+    default Stream<TableMetadata> getTables() {
+        return getRelations().stream().filter(TableMetadata.class::isInstance).map(TableMetadata.class::cast);
+    }
+
+    default String getSchemaName(Relation relation) {
+        return findSchema(relation.getSchemaId()).orElseThrow().name();
+    }
+
+    Collection<Role> getRoles();
+
+    Optional<Role> findRole(String name);
+
+    Optional<Role> findRole(int roleId);
+
+    /** Returns the explicit grants on a schema or relation. */
+    List<Grant> getGrants(int objectId);
+
+    /** Whether roleId is a superuser, is groupId, or inherits from it. With an owner as groupId this checks ownership. */
+    boolean hasRole(int roleId, int groupId);
+
+    /** Whether roleId has privilege on a schema or relation, as superuser, as owner, or by a direct, inherited or public grant. */
+    boolean hasPrivilege(int roleId, int objectId, Privilege privilege);
+
+    ReplicaSet getReplicaSet(int replicaSetId);
+
+    Collection<ReplicaSet> getReplicaSets();
+
+    /** Returns ACTIVE for an unknown name. */
+    WorkerState getWorkerState(String workerName);
+
+    List<String> getWitnessNames();
+
+    /** Whether a commit with this Change.RecordLabel is among the last million labelled commits. */
+    boolean hasLabel(int tableId, String label);
+
+    /** Whether the write has been committed or aborted, so that no further file of it can be committed. */
+    boolean isWriteClosed(long writeId);
+}

@@ -1,0 +1,19 @@
+package io.nyala.metadata;
+
+import java.util.List;
+
+/**
+ * A file that is durable on its workers and not yet committed. FileCodec encodes lists of them.
+ *
+ * @param workerNames the replica holders, in any order; each distinct combination becomes a replica set, so writers
+ *     must choose from few combinations
+ * @param partitionValues nullable boxed values, in partition key order
+ */
+public record NewFile(
+        long fileId,
+        long sizeBytes,
+        long rowCount,
+        int checksum,
+        List<String> workerNames,
+        ColumnMapping columnMapping,
+        List<Object> partitionValues) {}

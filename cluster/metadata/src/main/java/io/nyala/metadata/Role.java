@@ -1,0 +1,28 @@
+package io.nyala.metadata;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user or a group.
+ *
+ * @param scramVerifier in PostgreSQL's text form, as ScramVerifier creates it; null if the role has no password
+ * @param memberOfIds the roles whose privileges this role inherits
+ */
+public record Role(
+        int id,
+        String name,
+        boolean superuser,
+        boolean canLogin,
+        @Nullable String scramVerifier,
+        List<Integer> memberOfIds) {
+    /** The grantee id that stands for every role. */
+    public static final int PUBLIC_ID = 0;
+    /** The id of the superuser that bootstrap creates. */
+    public static final int ADMINISTRATOR_ID = 10;
+
+    @Override
+    public String toString() {
+        return "Role[id=" + id + ", name=" + name + "]";
+    }
+}

@@ -1,0 +1,30 @@
+package io.nyala.metadata;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** An immutable version of one table. Snapshots share the instance until the table changes. */
+public non-sealed interface TableMetadata extends Relation {
+    /** Returns an empty list for an unpartitioned table. */
+    List<Column> getPartitionKey();
+
+    int getNextColumnId();
+
+    TableStatistics getStatistics();
+
+    ColumnMapping getColumnMapping(int columnMappingId);
+
+    List<Manifest> getManifests();
+
+    /** Returns the mapping of a file that is written under the current column names. */
+    default ColumnMapping getCurrentColumnMapping() {
+        return ColumnMapping.of(getColumns(), getPartitionKey());
+    }
+
+    /** Returns the files whose partition values equal valuesByColumnId, where NULL equals NULL. */
+    List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId);
+
+    /** Returns the files of the given partitions, each of which is a list of values in partition key order. */
+    List<DataFile> findPartitionFiles(Collection<List<Object>> partitions);
+}
