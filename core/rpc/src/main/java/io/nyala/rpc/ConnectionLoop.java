@@ -1,0 +1,57 @@
+package io.nyala.rpc;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** An event loop with its open connections, whose silence it checks with one timer. */
+final class ConnectionLoop {
+    /** The silence timeout is measured in this many ticks: 250 ms each by default. */
+    private static final int TICKS_PER_TIMEOUT = 28;
+
+    final EventLoop eventLoop;
+    final EventLoopScheduler scheduler;
+    private final Duration tickInterval;
+    private final Set<NettyConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Set<NettyConnection> activeConnections = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean ticking = new AtomicBoolean();
+
+    ConnectionLoop(EventLoop eventLoop, Duration silenceTimeout) {
+        this.eventLoop = eventLoop;
+        this.scheduler = new EventLoopScheduler(eventLoop);
+        this.tickInterval = silenceTimeout.dividedBy(TICKS_PER_TIMEOUT);
+    }
+
+    void addConnection(NettyConnection connection) {
+        connections.add(connection);
+    }
+
+    void removeConnection(NettyConnection connection) {
+        connections.remove(connection);
+    }
+
+    /** Ticks connection until it reports that it needs no more ticks, so that idle connections cost nothing. */
+    void startTicking(NettyConnection connection) {
+        activeConnections.add(connection);
+        if (!ticking.getAndSet(true)) {
+            RunningTime runningTime = new RunningTime(scheduler, tickInterval);
+            scheduler.scheduleRepeating(tickInterval, () -> tickConnections(runningTime.takeStepNanos()));
+        }
+    }
+
+    void closeConnections(String reason) {
+        connections.forEach(connection -> connection.close(reason));
+    }
+
+    private void tickConnections(long stepNanos) {
+        for (NettyConnection connection : List.copyOf(activeConnections)) {
+            activeConnections.remove(connection);
+            if (connection.handleTick(stepNanos)) {
+                activeConnections.add(connection);
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.nyala.rpc;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A Scheduler on a Netty event loop. */
+final class EventLoopScheduler implements Scheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
+
+    private final EventLoop eventLoop;
+
+    EventLoopScheduler(EventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    /** Drops task if the event loop has been shut down. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException e) {
+            LOG.debug("Dropped a task after shutdown", e);
+        }
+    }
+
+    @Override
+    public Registration schedule(Duration delay, Runnable task) {
+        return startTimer(() -> eventLoop.schedule(() -> runTimer(task), delay.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    @Override
+    public Registration scheduleRepeating(Duration interval, Runnable task) {
+        long nanos = interval.toNanos();
+        return startTimer(
+                () -> eventLoop.scheduleWithFixedDelay(() -> runTimer(task), nanos, nanos, TimeUnit.NANOSECONDS));
+    }
+
+    private static Registration startTimer(Supplier<Future<?>> starter) {
+        try {
+            Future<?> timer = starter.get();
+            return () -> timer.cancel(false);
+        } catch (RejectedExecutionException e) {
+            LOG.debug("Dropped a timer after shutdown", e);
+            return () -> {};
+        }
+    }
+
+    /** A timer's future would hide the error, and end the repetition. */
+    private static void runTimer(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            LOG.error("A timer task failed", e);
+        }
+    }
+}

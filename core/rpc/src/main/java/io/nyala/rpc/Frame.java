@@ -1,0 +1,55 @@
+package io.nyala.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+
+/** The unit on the wire: length (4 bytes), kind (1), message type (1), request id (4), payload. */
+record Frame(Kind kind, int messageType, int requestId, ByteBuf payload) {
+    static final int LENGTH_BYTES = 4;
+    static final int HEADER_BYTES = LENGTH_BYTES + 6;
+    /** A direct payload above this size is written by reference; anything else is copied behind its header. */
+    private static final int MAX_COPIED_BYTES = 2048;
+
+    private static final Kind[] KINDS = Kind.values();
+
+    enum Kind {
+        MESSAGE,
+        REQUEST,
+        RESPONSE,
+        ERROR,
+        PING,
+        PONG
+    }
+
+    static Frame createSignal(Kind kind) {
+        return new Frame(kind, 0, 0, Unpooled.EMPTY_BUFFER);
+    }
+
+    /** Returns a handler that splits the stream at length prefixes, removes them, and refuses more than maxBytes. */
+    static LengthFieldBasedFrameDecoder createDecoder(int maxBytes) {
+        return new LengthFieldBasedFrameDecoder(maxBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    }
+
+    /** Reads the header from content, which follows the length prefix, and keeps content as the payload. */
+    static Frame read(ByteBuf content) {
+        return new Frame(KINDS[content.readByte()], content.readUnsignedByte(), content.readInt(), content);
+    }
+
+    /** Writes this frame without flushing, and gives up the payload. */
+    void writeTo(Channel channel) {
+        int payloadBytes = payload.readableBytes();
+        boolean copied = payloadBytes <= MAX_COPIED_BYTES || !payload.isDirect();
+        ByteBuf buffer = channel.alloc().directBuffer(HEADER_BYTES + (copied ? payloadBytes : 0));
+        buffer.writeInt(HEADER_BYTES - LENGTH_BYTES + payloadBytes);
+        buffer.writeByte(kind.ordinal()).writeByte(messageType).writeInt(requestId);
+        if (copied) {
+            channel.write(buffer.writeBytes(payload, payload.readerIndex(), payloadBytes), channel.voidPromise());
+            payload.release();
+        } else {
+            channel.write(buffer, channel.voidPromise());
+            channel.write(payload, channel.voidPromise());
+        }
+    }
+}

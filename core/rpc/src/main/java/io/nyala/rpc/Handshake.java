@@ -1,0 +1,82 @@
+package io.nyala.rpc;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.nyala.rpc.proto.HandshakeMessage;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/**
+ * Mutual proof of the cluster secret. The acceptor sends a nonce; the initiator answers with its identity, its own nonce
+ * and a proof; only then does the acceptor reveal its identity and its proof. No frame is decoded before that.
+ */
+abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
+    static final int PROTOCOL_VERSION = 1;
+    static final String DECODER_NAME = "handshake-frames";
+    static final String HANDLER_NAME = "handshake";
+    static final String INITIATOR_ROLE = "handshake initiator";
+    static final String ACCEPTOR_ROLE = "handshake acceptor";
+    private static final int MAX_MESSAGE_BYTES = 1024;
+    private static final int NONCE_BYTES = 16;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final ClusterSecret secret;
+    private final ByteString nonce;
+
+    Handshake(ClusterSecret secret) {
+        this.secret = secret;
+        byte[] nonceBytes = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(nonceBytes);
+        this.nonce = ByteString.copyFrom(nonceBytes);
+    }
+
+    abstract void handleMessage(Channel channel, HandshakeMessage message);
+
+    final void install(Channel channel) {
+        channel.pipeline()
+                .addLast(DECODER_NAME, Frame.createDecoder(MAX_MESSAGE_BYTES))
+                .addLast(HANDLER_NAME, this);
+    }
+
+    @Override
+    protected final void channelRead0(ChannelHandlerContext context, ByteBuf content) {
+        handleMessage(context.channel(), Payloads.parse(HandshakeMessage.parser(), content));
+    }
+
+    final HandshakeMessage.Builder createMessage() {
+        return HandshakeMessage.newBuilder()
+                .setProtocolVersion(PROTOCOL_VERSION)
+                .setNonce(nonce);
+    }
+
+    final HandshakeMessage createProof(String role, NodeIdentity identity, Lane lane, ByteString peerNonce) {
+        HandshakeMessage.Builder message = createMessage()
+                .setName(identity.name())
+                .setIncarnation(identity.incarnation())
+                .setLane(lane.ordinal());
+        return message.setProof(ByteString.copyFrom(computeProof(role, peerNonce, message.build())))
+                .build();
+    }
+
+    final boolean verifyProof(String role, HandshakeMessage message) {
+        byte[] expectedProof =
+                computeProof(role, nonce, message.toBuilder().clearProof().build());
+        return MessageDigest.isEqual(expectedProof, message.getProof().toByteArray());
+    }
+
+    static ChannelFuture sendMessage(Channel channel, HandshakeMessage message) {
+        byte[] bytes = message.toByteArray();
+        ByteBuf buffer = channel.alloc().buffer(Frame.LENGTH_BYTES + bytes.length);
+        return channel.writeAndFlush(buffer.writeInt(bytes.length).writeBytes(bytes));
+    }
+
+    private byte[] computeProof(String role, ByteString receiverNonce, HandshakeMessage message) {
+        String purpose = role + " " + HexFormat.of().formatHex(receiverNonce.toByteArray());
+        return secret.computeCode(purpose, message.toByteArray());
+    }
+}

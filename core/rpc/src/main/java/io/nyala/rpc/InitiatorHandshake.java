@@ -1,0 +1,78 @@
+package io.nyala.rpc;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.nyala.rpc.proto.HandshakeMessage;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connecting side of a Handshake. */
+final class InitiatorHandshake extends Handshake {
+    private static final Logger LOG = LoggerFactory.getLogger(InitiatorHandshake.class);
+
+    private final NodeIdentity identity;
+    private final ConnectionPool.Target target;
+    private final NettyConnection connection;
+    private final ConnectionPool pool;
+    private boolean challenged;
+
+    InitiatorHandshake(
+            ClusterSecret secret,
+            NodeIdentity identity,
+            ConnectionPool.Target target,
+            NettyConnection connection,
+            ConnectionPool pool) {
+        super(secret);
+        this.identity = identity;
+        this.target = target;
+        this.connection = connection;
+        this.pool = pool;
+    }
+
+    @Override
+    void handleMessage(Channel channel, HandshakeMessage message) {
+        if (message.getProtocolVersion() != PROTOCOL_VERSION) {
+            failHandshake("the peer has protocol version %d, and this node has version %d"
+                    .formatted(message.getProtocolVersion(), PROTOCOL_VERSION));
+        } else if (!challenged) {
+            challenged = true;
+            sendMessage(channel, createProof(INITIATOR_ROLE, identity, target.lane(), message.getNonce()));
+        } else if (!message.getRefusal().isEmpty()) {
+            failHandshake(message.getRefusal());
+        } else if (!verifyProof(ACCEPTOR_ROLE, message)) {
+            failHandshake("the peer did not prove the cluster secret");
+        } else {
+            completeHandshake(new NodeIdentity(message.getName(), message.getIncarnation()));
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        connection.close("closed during the handshake");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        if (error instanceof IOException) {
+            connection.close(String.valueOf(error.getMessage()));
+        } else {
+            failHandshake(error.getMessage() + "; check the address, and that both nodes have the same TLS settings");
+        }
+    }
+
+    private void completeHandshake(NodeIdentity peer) {
+        ConnectionClosedException mismatch = target.checkPeer(peer);
+        if (mismatch != null) {
+            connection.close(mismatch);
+        } else if (connection.isOpen()) {
+            connection.establish(peer);
+            pool.shareConnection(target, connection);
+        }
+    }
+
+    private void failHandshake(String reason) {
+        LOG.warn("The handshake with {} failed: {}", target.address(), reason);
+        connection.close(reason);
+    }
+}

@@ -1,0 +1,393 @@
+package io.nyala.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.rpc.ConnectionClosedException.Reason;
+import io.nyala.rpc.proto.ErrorResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A Connection over one channel. Senders append frames to a queue, and the event loop writes all queued frames with one
+ * flush, so the messages of a burst share one wake-up and one system call. Fields that are not thread-safe are confined
+ * to the event loop.
+ */
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+    private static final int PINGS_PER_TIMEOUT = 7;
+
+    private final ConnectionLoop loop;
+    private final MessageRouter router;
+    private final String peerAddress;
+    private final long silenceTimeoutNanos;
+    private final Queue<Frame> outboundFrames = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean writeScheduled = new AtomicBoolean();
+    private final Runnable writeTask = this::writeFrames;
+    private final AtomicInteger watchCount = new AtomicInteger();
+    private final AtomicBoolean ticking = new AtomicBoolean();
+    private final AtomicInteger lastRequestId = new AtomicInteger();
+    private final Map<Integer, PendingRequest<?>> pendingRequests = new ConcurrentHashMap<>(2);
+    private final CloseListeners closeListeners = new CloseListeners();
+    private volatile @Nullable NodeIdentity peer;
+    private @Nullable Channel channel;
+    /** Negative until the first tick after a read, because part of that tick's step preceded the read. */
+    private long silentNanos = -1;
+
+    private long pingCount;
+    private long lastWriteNanos = System.nanoTime();
+    private boolean decodedFrame;
+
+    private record PendingRequest<T>(CompletableFuture<T> future, Function<ByteBuf, T> decoder) {
+        void complete(ByteBuf payload) {
+            try {
+                future.complete(decoder.apply(payload));
+            } catch (RuntimeException | Error e) {
+                future.completeExceptionally(NyalaException.from(e));
+            }
+        }
+    }
+
+    NettyConnection(ConnectionLoop loop, MessageRouter router, String peerAddress, Duration silenceTimeout) {
+        this.loop = loop;
+        this.router = router;
+        this.peerAddress = peerAddress;
+        this.silenceTimeoutNanos = silenceTimeout.toNanos();
+    }
+
+    /** Registers with the loop, which bounds the time until establish. */
+    void start() {
+        loop.addConnection(this);
+        requestTicks();
+    }
+
+    /** Makes newChannel close with this connection and vice versa. Call on the event loop. */
+    void attachChannel(Channel newChannel) {
+        channel = newChannel;
+        if (!isOpen()) {
+            newChannel.close();
+        }
+    }
+
+    /** Ends the handshake: takes over the channel's inbound frames, and writes the queued ones. */
+    void establish(NodeIdentity peerIdentity) {
+        peer = peerIdentity;
+        silentNanos = -1;
+        Channel established = Objects.requireNonNull(channel);
+        established.pipeline().replace(Handshake.HANDLER_NAME, "connection", this);
+        established
+                .pipeline()
+                .replace(Handshake.DECODER_NAME, "frames", Frame.createDecoder(MAX_PAYLOAD_BYTES + Frame.HEADER_BYTES));
+        writeFrames();
+    }
+
+    @Override
+    public NodeIdentity getPeer() {
+        NodeIdentity identity = peer;
+        if (identity == null) {
+            throw new IllegalStateException("the handshake with " + peerAddress + " has not completed");
+        }
+        return identity;
+    }
+
+    @Override
+    public boolean isOpen() {
+        return closeListeners.getCause() == null;
+    }
+
+    @Override
+    public void send(int messageType, ByteBuf payload) {
+        enqueueFrame(new Frame(Frame.Kind.MESSAGE, messageType, 0, checkSize(payload)));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> request(
+            int messageType, ByteBuf payload, Function<ByteBuf, T> decoder, Duration timeout) {
+        Frame frame = new Frame(Frame.Kind.REQUEST, messageType, lastRequestId.incrementAndGet(), checkSize(payload));
+        CompletableFuture<T> future = new CompletableFuture<>();
+        pendingRequests.put(frame.requestId(), new PendingRequest<>(future, decoder));
+        Registration watch = watch();
+        enqueueFrame(frame);
+        Registration timer = loop.scheduler.schedule(
+                timeout,
+                () -> future.completeExceptionally(new NyalaException(
+                        SqlState.CONNECTION_FAILURE,
+                        "no response from " + describePeer() + " within " + timeout.toMillis() + " ms")));
+        int requestId = frame.requestId();
+        future.whenComplete((_, _) -> {
+            pendingRequests.remove(requestId);
+            watch.close();
+            timer.close();
+        });
+        ConnectionClosedException cause = closeListeners.getCause();
+        if (cause != null) {
+            future.completeExceptionally(cause);
+        }
+        return future;
+    }
+
+    @Override
+    public Registration addCloseListener(Consumer<ConnectionClosedException> listener) {
+        return closeListeners.addListener(listener);
+    }
+
+    @Override
+    public Registration watch() {
+        watchCount.incrementAndGet();
+        requestTicks();
+        AtomicBoolean released = new AtomicBoolean();
+        return () -> {
+            if (!released.getAndSet(true)) {
+                watchCount.decrementAndGet();
+            }
+        };
+    }
+
+    @Override
+    public void close(String reason) {
+        close(Reason.CLOSED, reason);
+    }
+
+    void close(Reason reason, String detail) {
+        close(new ConnectionClosedException(reason, "connection to " + describePeer() + " failed: " + detail));
+    }
+
+    void close(ConnectionClosedException cause) {
+        if (closeListeners.setCause(cause)) {
+            LOG.debug("{}", cause.getMessage());
+            loop.scheduler.execute(() -> {
+                loop.removeConnection(this);
+                if (channel != null) {
+                    channel.close();
+                }
+                discardFrames();
+                closeListeners.notifyListeners();
+                pendingRequests.values().forEach(request -> request.future().completeExceptionally(cause));
+            });
+        }
+    }
+
+    /** Counts stepNanos of silence, and returns whether further ticks are needed. */
+    boolean handleTick(long stepNanos) {
+        if (!isOpen()) {
+            return false;
+        }
+        if (peer != null && watchCount.get() == 0) {
+            silentNanos = -1;
+            pingCount = 0;
+            ticking.set(false);
+            return watchCount.get() > 0 && !ticking.getAndSet(true);
+        }
+        silentNanos = silentNanos < 0 ? 0 : silentNanos + stepNanos;
+        if (silentNanos >= silenceTimeoutNanos) {
+            close(Reason.SILENCE, "no response for " + TimeUnit.NANOSECONDS.toMillis(silenceTimeoutNanos) + " ms");
+        } else if (peer != null && silentNanos >= (pingCount + 1) * silenceTimeoutNanos / PINGS_PER_TIMEOUT) {
+            pingCount++;
+            enqueueFrame(Frame.createSignal(Frame.Kind.PING));
+        }
+        return true;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object content) {
+        ByteBuf buffer = (ByteBuf) content;
+        try {
+            if (isOpen()) {
+                handleFrame(Frame.read(buffer));
+            }
+        } finally {
+            buffer.release();
+        }
+    }
+
+    /**
+     * Any bytes count as an answer. The peer's pings may be queued behind a long transfer on a slow link, so a read that
+     * completes no frame is answered like a ping.
+     */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        silentNanos = -1;
+        pingCount = 0;
+        if (!decodedFrame && System.nanoTime() - lastWriteNanos > silenceTimeoutNanos / PINGS_PER_TIMEOUT) {
+            enqueueFrame(Frame.createSignal(Frame.Kind.PONG));
+        }
+        decodedFrame = false;
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close("closed by the peer");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        if (!(error instanceof IOException)) {
+            LOG.warn("Closing the connection to {}", describePeer(), error);
+        }
+        close(String.valueOf(error.getMessage()));
+    }
+
+    private void handleFrame(Frame frame) {
+        decodedFrame = true;
+        router.recordReceivedFrame(frame.messageType(), frame.payload().readableBytes());
+        switch (frame.kind()) {
+            case MESSAGE, REQUEST -> routeMessage(frame);
+            case RESPONSE, ERROR -> completeRequest(frame);
+            case PING -> enqueueFrame(Frame.createSignal(Frame.Kind.PONG));
+            case PONG -> {}
+        }
+    }
+
+    private void routeMessage(Frame frame) {
+        InboundMessage message = new ReceivedMessage(frame);
+        try {
+            router.routeMessage(frame.messageType(), message);
+        } catch (RuntimeException | Error e) {
+            if (!(e instanceof NyalaException)) {
+                LOG.error("The handler of message type {} from {} failed", frame.messageType(), describePeer(), e);
+            } else if (frame.kind() == Frame.Kind.MESSAGE) {
+                LOG.info("Refused message type {} from {}: {}", frame.messageType(), describePeer(), e.getMessage());
+            }
+            if (frame.kind() == Frame.Kind.REQUEST) {
+                message.respondWithError(e);
+            } else {
+                close("message type " + frame.messageType() + " could not be handled: " + e.getMessage());
+            }
+        }
+    }
+
+    private void completeRequest(Frame frame) {
+        PendingRequest<?> request = pendingRequests.get(frame.requestId());
+        if (request == null) {
+            return;
+        }
+        if (frame.kind() == Frame.Kind.RESPONSE) {
+            request.complete(frame.payload());
+        } else {
+            ErrorResponse error = Payloads.parse(ErrorResponse.parser(), frame.payload());
+            request.future()
+                    .completeExceptionally(
+                            new NyalaException(SqlState.fromCode(error.getSqlState()), error.getMessage())
+                                    .withHint(error.hasHint() ? error.getHint() : null)
+                                    .withPosition(error.getPosition()));
+        }
+    }
+
+    private void requestTicks() {
+        if (!ticking.get() && !ticking.getAndSet(true)) {
+            loop.startTicking(this);
+        }
+    }
+
+    private void enqueueFrame(Frame frame) {
+        outboundFrames.add(frame);
+        if (!isOpen()) {
+            discardFrames();
+        } else if (!writeScheduled.getAndSet(true)) {
+            loop.scheduler.execute(writeTask);
+        }
+    }
+
+    private void writeFrames() {
+        writeScheduled.set(false);
+        if (channel == null || peer == null) {
+            return;
+        }
+        try {
+            for (Frame frame = outboundFrames.poll(); frame != null; frame = outboundFrames.poll()) {
+                frame.writeTo(channel);
+            }
+        } catch (RuntimeException | Error e) {
+            LOG.error("Cannot write to {}", describePeer(), e);
+            close("cannot write a message: " + e);
+        }
+        channel.flush();
+        lastWriteNanos = System.nanoTime();
+    }
+
+    private void discardFrames() {
+        for (Frame frame = outboundFrames.poll(); frame != null; frame = outboundFrames.poll()) {
+            frame.payload().release();
+        }
+    }
+
+    private String describePeer() {
+        NodeIdentity identity = peer;
+        return identity == null ? peerAddress : identity.name() + " at " + peerAddress;
+    }
+
+    private static ByteBuf checkSize(ByteBuf payload) {
+        int sizeBytes = payload.readableBytes();
+        if (sizeBytes > MAX_PAYLOAD_BYTES) {
+            payload.release();
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a message of " + sizeBytes + " bytes exceeds the limit of " + MAX_PAYLOAD_BYTES + " bytes");
+        }
+        return payload;
+    }
+
+    private final class ReceivedMessage implements InboundMessage {
+        private final Frame frame;
+
+        ReceivedMessage(Frame frame) {
+            this.frame = frame;
+        }
+
+        @Override
+        public Connection getConnection() {
+            return NettyConnection.this;
+        }
+
+        @Override
+        public ByteBuf getPayload() {
+            return frame.payload();
+        }
+
+        @Override
+        public void respond(ByteBuf payload) {
+            try {
+                sendAnswer(Frame.Kind.RESPONSE, checkSize(payload));
+            } catch (NyalaException e) {
+                respondWithError(e);
+            }
+        }
+
+        @Override
+        public void respondWithError(Throwable error) {
+            NyalaException exception = NyalaException.from(error);
+            ErrorResponse.Builder response = ErrorResponse.newBuilder()
+                    .setSqlState(exception.getSqlState().getCode())
+                    .setMessage(exception.getMessage())
+                    .setPosition(exception.getPosition());
+            Optional.ofNullable(exception.getHint()).ifPresent(response::setHint);
+            sendAnswer(Frame.Kind.ERROR, Payloads.encode(response.build()));
+        }
+
+        private void sendAnswer(Frame.Kind kind, ByteBuf payload) {
+            if (frame.kind() == Frame.Kind.REQUEST) {
+                enqueueFrame(new Frame(kind, frame.messageType(), frame.requestId(), payload));
+            } else {
+                payload.release();
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.nyala.rpc;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.nyala.rpc.ConnectionClosedException.Reason;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** An RpcTransport over TCP with one listening port, one control event loop, and a few event loops for data. */
+public final class NettyTransport implements RpcTransport, AutoCloseable {
+    private final TransportConfig config;
+    private final EventLoopGroup controlGroup;
+    private final EventLoopGroup dataGroup;
+    private final ConnectionLoop controlLoop;
+    private final List<ConnectionLoop> dataLoops = new ArrayList<>();
+    private final AtomicInteger dataConnectionCount = new AtomicInteger();
+    private final MessageRouter router = new MessageRouter();
+    private final ConnectionPool pool = new ConnectionPool(this::openConnection);
+    private final @Nullable SslContext serverTls;
+    private final @Nullable SslContext clientTls;
+    private volatile NodeIdentity identity;
+    private volatile NodeAddress localAddress;
+    private volatile boolean closed;
+
+    private NettyTransport(TransportConfig config) {
+        this.config = config;
+        TlsConfig tls = config.tls();
+        serverTls = tls == null ? null : tls.createServerContext();
+        clientTls = tls == null ? null : tls.createClientContext();
+        identity = new NodeIdentity(config.name(), System.currentTimeMillis());
+        localAddress = new NodeAddress(config.advertisedHost(), config.port());
+        controlGroup = EventLoops.createGroup("control-loop", 1);
+        dataGroup = EventLoops.createGroup("data-loop", config.dataThreadCount());
+        controlLoop = new ConnectionLoop(controlGroup.next(), config.silenceTimeout());
+        dataGroup.forEach(loop -> dataLoops.add(new ConnectionLoop((EventLoop) loop, config.silenceTimeout())));
+    }
+
+    /** Starts to listen. The first incarnation is the wall-clock time in milliseconds. */
+    public static NettyTransport start(TransportConfig config) {
+        NettyTransport transport = new NettyTransport(config);
+        try {
+            transport.bindPort();
+        } catch (RuntimeException e) {
+            transport.close();
+            throw e;
+        }
+        return transport;
+    }
+
+    @Override
+    public NodeIdentity getLocalIdentity() {
+        return identity;
+    }
+
+    @Override
+    public NodeAddress getLocalAddress() {
+        return localAddress;
+    }
+
+    @Override
+    public void setIncarnation(long incarnation) {
+        identity = new NodeIdentity(config.name(), incarnation);
+        closeConnections("node " + config.name() + " rejoined under a new incarnation");
+    }
+
+    @Override
+    public void registerHandler(int messageType, MessageHandler handler) {
+        router.registerHandler(messageType, handler);
+    }
+
+    @Override
+    public Connection getConnection(NodeAddress address, long incarnation, Lane lane) {
+        return pool.getConnection(new ConnectionPool.Target(address, incarnation, lane));
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+        return controlLoop.scheduler;
+    }
+
+    @Override
+    public long getReceivedBytes(int messageType) {
+        return router.getReceivedBytes(messageType);
+    }
+
+    /** Returns the event loops of the DATA and BULK lanes, which other servers of the process may share. */
+    public EventLoopGroup getDataGroup() {
+        return dataGroup;
+    }
+
+    /** Closes the port and all connections, and waits for the event loops to end. */
+    @Override
+    public void close() {
+        closed = true;
+        closeConnections("node " + config.name() + " is stopping");
+        var controlShutdown = controlGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+        dataGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        controlShutdown.awaitUninterruptibly();
+    }
+
+    Duration getSilenceTimeout() {
+        return config.silenceTimeout();
+    }
+
+    ConnectionLoop selectLoop(Lane lane) {
+        return lane == Lane.CONTROL
+                ? controlLoop
+                : dataLoops.get(Math.floorMod(dataConnectionCount.getAndIncrement(), dataLoops.size()));
+    }
+
+    NettyConnection createConnection(ConnectionLoop loop, String peerAddress) {
+        NettyConnection connection = new NettyConnection(loop, router, peerAddress, config.silenceTimeout());
+        connection.start();
+        if (closed) {
+            connection.close("node " + config.name() + " is stopping");
+        }
+        return connection;
+    }
+
+    private void bindPort() {
+        ServerBootstrap bootstrap = new ServerBootstrap().group(controlGroup).childHandler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                if (serverTls != null) {
+                    channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
+                }
+                new AcceptorHandshake(config.secret(), NettyTransport.this).install(channel);
+            }
+        });
+        Channel serverChannel = EventLoops.bindServer(bootstrap, config.bindHost(), config.port());
+        localAddress =
+                new NodeAddress(config.advertisedHost(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
+    }
+
+    private void closeConnections(String reason) {
+        controlLoop.closeConnections(reason);
+        dataLoops.forEach(loop -> loop.closeConnections(reason));
+    }
+
+    private Connection openConnection(ConnectionPool.Target target) {
+        ConnectionLoop loop = selectLoop(target.lane());
+        NettyConnection connection = createConnection(loop, target.address().toString());
+        String host = target.address().host();
+        Runnable resolveAndConnect = () -> {
+            InetSocketAddress address =
+                    new InetSocketAddress(host, target.address().port());
+            loop.scheduler.execute(() -> connectChannel(loop, connection, target, address));
+        };
+        if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+            resolveAndConnect.run();
+        } else {
+            // A name lookup blocks in native code, which would hold an event loop or a virtual thread's carrier.
+            Thread.ofPlatform().daemon().name("resolve-" + host).start(resolveAndConnect);
+        }
+        return connection;
+    }
+
+    private void connectChannel(
+            ConnectionLoop loop, NettyConnection connection, ConnectionPool.Target target, InetSocketAddress address) {
+        connection.addCloseListener(_ -> pool.removeConnection(target, connection));
+        if (address.isUnresolved()) {
+            connection.close("unknown host");
+        }
+        if (!connection.isOpen()) {
+            return;
+        }
+        ChannelFuture connecting = new Bootstrap()
+                .group(loop.eventLoop)
+                .channel(EventLoops.getSocketChannelClass())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (clientTls != null) {
+                            channel.pipeline()
+                                    .addLast(clientTls.newHandler(
+                                            channel.alloc(), target.address().host(), address.getPort()));
+                        }
+                        new InitiatorHandshake(config.secret(), identity, target, connection, pool).install(channel);
+                    }
+                })
+                .connect(address);
+        connection.attachChannel(connecting.channel());
+        connecting.addListener(result -> {
+            if (!result.isSuccess()) {
+                boolean refused = result.cause() instanceof ConnectException
+                        && String.valueOf(result.cause().getMessage()).contains("refused");
+                connection.close(
+                        refused ? Reason.PEER_GONE : Reason.CLOSED,
+                        refused ? "connection refused" : result.cause().toString());
+            }
+        });
+    }
+}

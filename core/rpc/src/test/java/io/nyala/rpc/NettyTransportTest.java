@@ -1,0 +1,223 @@
+package io.nyala.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.rpc.ConnectionClosedException.Reason;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(30)
+class NettyTransportTest {
+    private static final int ECHO_TYPE = 140;
+    private static final int OTHER_TYPE = 141;
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration SHORT_SILENCE = Duration.ofMillis(700);
+
+    private final List<NettyTransport> transports = new ArrayList<>();
+    private final NettyTransport server = startTransport(TransportConfig.forLoopback("server"));
+    private final NettyTransport client = startTransport(TransportConfig.forLoopback("client"));
+
+    @AfterEach
+    void closeTransports() {
+        transports.forEach(NettyTransport::close);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Lane.class)
+    void answersRequestsOfAnySizeOnTheLoopOfTheLane(Lane lane) {
+        Connection connection = client.getConnection(server.getLocalAddress(), lane);
+        for (int sizeBytes : new int[] {0, 1, 5000, 9 << 20}) {
+            byte[] content = new byte[sizeBytes];
+            new Random(sizeBytes).nextBytes(content);
+            assertThat(requestEcho(connection, content)).isEqualTo(content);
+        }
+        server.registerHandler(
+                OTHER_TYPE,
+                message -> message.respond(encodeText(Thread.currentThread().getName())));
+        String threadName = Futures.awaitResult(connection.request(
+                OTHER_TYPE, Unpooled.EMPTY_BUFFER, payload -> payload.toString(StandardCharsets.UTF_8), TIMEOUT));
+        assertThat(threadName).startsWith(lane == Lane.CONTROL ? "control-loop" : "data-loop");
+        assertThat(connection.getPeer()).isEqualTo(server.getLocalIdentity());
+        assertThat(server.getReceivedBytes(ECHO_TYPE)).isEqualTo(4L * Frame.HEADER_BYTES + 5001 + (9 << 20));
+    }
+
+    @Test
+    void deliversMessagesInOrderInBothDirections() throws InterruptedException {
+        BlockingQueue<Integer> received = new LinkedBlockingQueue<>();
+        server.registerHandler(
+                OTHER_TYPE,
+                message -> message.getConnection()
+                        .send(OTHER_TYPE, message.getPayload().retain()));
+        client.registerHandler(
+                OTHER_TYPE, message -> received.add(message.getPayload().readInt()));
+        Connection connection = client.getConnection(server.getLocalAddress(), Lane.DATA);
+        for (int index = 0; index < 20_000; index++) {
+            connection.send(OTHER_TYPE, Unpooled.copyInt(index));
+        }
+        for (int index = 0; index < 20_000; index++) {
+            assertThat(received.take()).isEqualTo(index);
+        }
+    }
+
+    @Test
+    void carriesErrorsBack() {
+        server.registerHandler(OTHER_TYPE, _ -> {
+            throw new NyalaException(SqlState.DISK_FULL, "no space").withHint("add a disk");
+        });
+        Connection connection = client.getConnection(server.getLocalAddress(), Lane.CONTROL);
+        NyalaException error = catchRequestError(connection, OTHER_TYPE, TIMEOUT);
+        assertThat(error.getSqlState()).isEqualTo(SqlState.DISK_FULL);
+        assertThat(error.getHint()).isEqualTo("add a disk");
+        assertThat(catchRequestError(connection, 200, TIMEOUT).getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+        assertThat(connection.isOpen()).isTrue();
+    }
+
+    @Test
+    void refusesAnotherSecret() {
+        NettyTransport stranger = startTransport(TransportConfig.forLoopback("stranger")
+                .withSecurity(new ClusterSecret("another-cluster-secret"), null));
+        Connection connection = stranger.getConnection(server.getLocalAddress(), Lane.CONTROL);
+        assertThat(catchRequestError(connection, ECHO_TYPE, TIMEOUT)).hasMessageContaining("cluster secrets differ");
+        assertThat(server.getReceivedBytes(ECHO_TYPE)).isZero();
+    }
+
+    @Test
+    void closesSocketThatSendsFramesWithoutHandshake() throws IOException {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), server.getLocalAddress().port())) {
+            socket.getOutputStream().write(new byte[] {0, 0, 0, 6, 1, (byte) ECHO_TYPE, 0, 0, 0, 1});
+            String answer = new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+            assertThat(answer).doesNotContain("server");
+        }
+        assertThat(server.getReceivedBytes(ECHO_TYPE)).isZero();
+    }
+
+    @Test
+    void deliversNothingToAnotherIncarnation() {
+        long incarnation = server.getLocalIdentity().incarnation();
+        Connection first = client.getConnection(server.getLocalAddress(), incarnation, Lane.CONTROL);
+        requestEcho(first, new byte[1]);
+        assertThat(client.getConnection(server.getLocalAddress(), Lane.CONTROL)).isSameAs(first);
+        long receivedBytes = server.getReceivedBytes(ECHO_TYPE);
+
+        server.setIncarnation(incarnation + 1);
+        awaitClose(first);
+        Connection second = client.getConnection(server.getLocalAddress(), incarnation, Lane.CONTROL);
+        second.send(ECHO_TYPE, encodeText("stale"));
+
+        assertThat(awaitClose(second).getReason()).isEqualTo(Reason.PEER_GONE);
+        assertThat(server.getReceivedBytes(ECHO_TYPE)).isEqualTo(receivedBytes);
+    }
+
+    @Test
+    void reportsRefusedConnection() {
+        server.close();
+        Connection connection = client.getConnection(server.getLocalAddress(), Lane.CONTROL);
+        assertThat(awaitClose(connection).getReason()).isEqualTo(Reason.PEER_GONE);
+        assertThat(catchRequestError(connection, ECHO_TYPE, TIMEOUT)).isInstanceOf(ConnectionClosedException.class);
+    }
+
+    @Test
+    void boundsTheHandshakeWithASilentListener() throws IOException {
+        NettyTransport watcher =
+                startTransport(TransportConfig.forLoopback("watcher").withSilenceTimeout(SHORT_SILENCE));
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Connection connection =
+                    watcher.getConnection(new NodeAddress("localhost", listener.getLocalPort()), Lane.BULK);
+            assertThat(awaitClose(connection).getReason()).isEqualTo(Reason.SILENCE);
+        }
+    }
+
+    @Test
+    void closesWatchedConnectionToStalledLaneWhileControlKeepsWorking() {
+        NettyTransport watcher =
+                startTransport(TransportConfig.forLoopback("watcher").withSilenceTimeout(SHORT_SILENCE));
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        server.registerHandler(OTHER_TYPE, _ -> resumed.join());
+        Connection data = watcher.getConnection(server.getLocalAddress(), Lane.DATA);
+        requestEcho(data, new byte[1]);
+        data.send(OTHER_TYPE, Unpooled.EMPTY_BUFFER);
+        try (Registration _ = data.watch()) {
+            assertThat(awaitClose(data).getReason()).isEqualTo(Reason.SILENCE);
+            assertThat(requestEcho(client.getConnection(server.getLocalAddress(), Lane.CONTROL), new byte[1]))
+                    .hasSize(1);
+        } finally {
+            resumed.complete(null);
+        }
+    }
+
+    @Test
+    void keepsConnectionOpenWhilePingsAreAnswered() {
+        NettyTransport watcher =
+                startTransport(TransportConfig.forLoopback("watcher").withSilenceTimeout(Duration.ofSeconds(2)));
+        server.registerHandler(OTHER_TYPE, _ -> {});
+        Connection connection = watcher.getConnection(server.getLocalAddress(), Lane.CONTROL);
+        assertThat(catchRequestError(connection, OTHER_TYPE, Duration.ofSeconds(3)))
+                .hasMessageContaining("within 3000 ms");
+        assertThat(connection.isOpen()).isTrue();
+    }
+
+    @Test
+    void doesNotCountItsOwnPause() {
+        AtomicLong nowNanos = new AtomicLong();
+        RunningTime runningTime = new RunningTime(nowNanos::get, Duration.ofNanos(100));
+        nowNanos.set(110);
+        assertThat(runningTime.takeStepNanos()).isEqualTo(110);
+        nowNanos.set(1_000_000);
+        assertThat(runningTime.takeStepNanos()).isEqualTo(200);
+    }
+
+    private NettyTransport startTransport(TransportConfig config) {
+        NettyTransport transport = NettyTransport.start(config);
+        transport.registerHandler(
+                ECHO_TYPE, message -> message.respond(message.getPayload().retain()));
+        transports.add(transport);
+        return transport;
+    }
+
+    private static ByteBuf encodeText(String text) {
+        return Unpooled.copiedBuffer(text, StandardCharsets.UTF_8);
+    }
+
+    private static byte[] requestEcho(Connection connection, byte[] content) {
+        ByteBuf payload = Payloads.wrap(ByteString.copyFrom(content));
+        return Futures.awaitResult(connection.request(ECHO_TYPE, payload, ByteBufUtil::getBytes, TIMEOUT));
+    }
+
+    private static NyalaException catchRequestError(Connection connection, int messageType, Duration timeout) {
+        return catchThrowableOfType(
+                NyalaException.class,
+                () -> Futures.awaitResult(
+                        connection.request(messageType, Unpooled.EMPTY_BUFFER, Payloads::copyBytes, timeout)));
+    }
+
+    private static ConnectionClosedException awaitClose(Connection connection) {
+        CompletableFuture<ConnectionClosedException> cause = new CompletableFuture<>();
+        connection.addCloseListener(cause::complete);
+        return cause.join();
+    }
+}
