@@ -1,0 +1,18 @@
+package io.nyala.optimizer;
+
+/** The rewrites that change only the speed of a query. Tests and benchmarks disable them to compare results. */
+public enum OptionalRule {
+    SIMPLIFY_EXPRESSIONS,
+    PUSH_PREDICATES,
+    INFER_PREDICATES,
+    SIMPLIFY_SUBQUERIES,
+    REMOVE_REDUNDANT_OPERATORS,
+    REORDER_JOINS,
+    CHOOSE_BUILD_SIDES,
+    SPLIT_DISTINCT_AGGREGATES,
+    PUSH_LIMITS,
+    PRUNE_PARTITIONS,
+    REPLICATE_SCANS,
+    BROADCAST_JOINS,
+    GATHER_SMALL_INPUTS
+}

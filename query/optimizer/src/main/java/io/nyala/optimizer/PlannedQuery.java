@@ -1,0 +1,29 @@
+package io.nyala.optimizer;
+
+import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanPrinter;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of planning. As PlanPrinter annotations, it supplies the estimates of EXPLAIN.
+ *
+ * @param scans indexed by scanId
+ * @param estimatedRowCounts the output rows over all workers of most nodes of plan, by node identity
+ */
+public record PlannedQuery(DistributedPlan plan, List<ScanFiles> scans, Map<PlanNode, Double> estimatedRowCounts)
+        implements PlanPrinter.Annotations {
+    @Override
+    public String describeNode(Fragment fragment, int nodeIndex, PlanNode node) {
+        Double rowCount = estimatedRowCounts.get(node);
+        String description = rowCount == null ? "" : "estimated rows: " + Math.round(rowCount);
+        if (node instanceof PlanNode.TableScan scan) {
+            ScanFiles files = scans.get(scan.scanId());
+            description += ", files: " + files.files().size() + " of "
+                    + files.table().getStatistics().fileCount();
+        }
+        return description;
+    }
+}

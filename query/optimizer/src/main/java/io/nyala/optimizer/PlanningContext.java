@@ -1,0 +1,27 @@
+package io.nyala.optimizer;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.plan.ColumnAllocator;
+import java.util.Set;
+
+/**
+ * The inputs of planning other than the plan.
+ *
+ * @param snapshot the snapshot that the analyzer used
+ * @param columnAllocator the allocator that the analyzer used
+ * @param workerCount the number of live workers
+ * @param nodeMemoryBytes the memory that one query may use on one node
+ * @param disabledRules empty by default; EnumSet.allOf gives the reference plan of differential tests
+ */
+public record PlanningContext(
+        MetadataSnapshot snapshot,
+        EvaluationContext evaluationContext,
+        ColumnAllocator columnAllocator,
+        int workerCount,
+        long nodeMemoryBytes,
+        Set<OptionalRule> disabledRules) {
+    public boolean isEnabled(OptionalRule rule) {
+        return !disabledRules.contains(rule);
+    }
+}

@@ -1,0 +1,11 @@
+package io.nyala.optimizer;
+
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.TableMetadata;
+import java.util.List;
+
+/**
+ * The files that one TableScan must read, of which there is at least one. The scan's filter omits the conditions on
+ * the partition key that every one of these files satisfies.
+ */
+public record ScanFiles(TableMetadata table, List<DataFile> files) {}
