@@ -1,5 +1,7 @@
 package io.nyala.health;
 
+import io.nyala.health.proto.Member;
+import io.nyala.health.proto.MemberState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
@@ -24,6 +26,23 @@ public record WorkerInfo(
     /** Returns an idle, healthy worker. */
     public static WorkerInfo createAlive(String name, long incarnation, NodeAddress address, String rack) {
         return new WorkerInfo(name, incarnation, address, rack, WorkerState.ALIVE, 0, false, false);
+    }
+
+    static WorkerInfo createFrom(Member member, int load, boolean reachable) {
+        WorkerState state = Members.isDead(member)
+                ? WorkerState.DEAD
+                : reachable && member.getState() == MemberState.MEMBER_STATE_ALIVE
+                        ? WorkerState.ALIVE
+                        : WorkerState.SUSPECT;
+        return new WorkerInfo(
+                member.getName(),
+                member.getIncarnation(),
+                Members.getAddress(member),
+                member.getRack(),
+                state,
+                load,
+                member.getSlow(),
+                member.getDraining());
     }
 
     /** Returns true if it is ALIVE and not draining. */

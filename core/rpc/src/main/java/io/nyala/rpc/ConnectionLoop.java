@@ -37,7 +37,7 @@ final class ConnectionLoop {
     void startTicking(NettyConnection connection) {
         activeConnections.add(connection);
         if (!ticking.getAndSet(true)) {
-            RunningTime runningTime = new RunningTime(scheduler, tickInterval);
+            RunningTime runningTime = new RunningTime(scheduler, tickInterval.multipliedBy(2));
             scheduler.scheduleRepeating(tickInterval, () -> tickConnections(runningTime.takeStepNanos()));
         }
     }

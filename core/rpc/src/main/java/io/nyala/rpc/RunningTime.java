@@ -9,10 +9,10 @@ public final class RunningTime {
     private final long maxStepNanos;
     private long lastTickNanos;
 
-    /** A step longer than twice tickInterval means that this process was paused, and counts as twice tickInterval. */
-    public RunningTime(MonotonicClock clock, Duration tickInterval) {
+    /** A step longer than maxStep means that this process was paused, and counts as maxStep. */
+    public RunningTime(MonotonicClock clock, Duration maxStep) {
         this.clock = clock;
-        this.maxStepNanos = 2 * tickInterval.toNanos();
+        this.maxStepNanos = maxStep.toNanos();
         this.lastTickNanos = clock.getNanos();
     }
 

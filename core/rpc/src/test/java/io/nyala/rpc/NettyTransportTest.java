@@ -184,7 +184,7 @@ class NettyTransportTest {
     @Test
     void doesNotCountItsOwnPause() {
         AtomicLong nowNanos = new AtomicLong();
-        RunningTime runningTime = new RunningTime(nowNanos::get, Duration.ofNanos(100));
+        RunningTime runningTime = new RunningTime(nowNanos::get, Duration.ofNanos(200));
         nowNanos.set(110);
         assertThat(runningTime.takeStepNanos()).isEqualTo(110);
         nowNanos.set(1_000_000);

@@ -1,0 +1,69 @@
+package io.nyala.health;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.proto.Member;
+import io.nyala.health.proto.StoredView;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A ViewStore in one file. */
+public final class FileViewStore implements ViewStore {
+    private static final Logger LOG = LoggerFactory.getLogger(FileViewStore.class);
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path file;
+    private final AtomicReference<@Nullable List<Member>> unsavedMembers = new AtomicReference<>();
+
+    public FileViewStore(Path file) {
+        this.file = file;
+    }
+
+    /** A damaged file is ignored, because the health service and the peers have the same records. */
+    @Override
+    public List<Member> loadMembers() {
+        try {
+            StoredView view = StoredView.parseFrom(Files.readAllBytes(file));
+            if (view.getFormatVersion() > FORMAT_VERSION) {
+                throw new NyalaException(
+                        SqlState.DATA_CORRUPTED,
+                        "%s has format version %d, and this release reads version %d"
+                                .formatted(file, view.getFormatVersion(), FORMAT_VERSION));
+            }
+            return view.getFormatVersion() == FORMAT_VERSION ? view.getMembersList() : List.of();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            LOG.warn("Ignoring the unreadable membership view {}: {}", file, e.toString());
+            return List.of();
+        }
+    }
+
+    @Override
+    public void saveMembers(List<Member> members) {
+        if (unsavedMembers.getAndSet(members) == null) {
+            Thread.ofPlatform().daemon().name("view-store").start(this::writeFile);
+        }
+    }
+
+    private synchronized void writeFile() {
+        StoredView view = StoredView.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .addAllMembers(Objects.requireNonNull(unsavedMembers.getAndSet(null)))
+                .build();
+        try {
+            DurableFiles.replaceFile(file, view.toByteArray());
+        } catch (IOException e) {
+            LOG.warn("Cannot save the membership view {}: {}", file, e.toString());
+        }
+    }
+}

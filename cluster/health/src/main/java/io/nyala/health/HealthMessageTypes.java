@@ -1,0 +1,13 @@
+package io.nyala.health;
+
+/** The message types of this module. */
+final class HealthMessageTypes {
+    static final int HEARTBEAT = 1;
+    static final int SEED = 2;
+    static final int SLOW_NODE_REPORT = 3;
+    static final int PROBE = 4;
+    static final int PING = 5;
+    static final int GREETING = 6;
+
+    private HealthMessageTypes() {}
+}

@@ -1,0 +1,418 @@
+package io.nyala.health;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.Unpooled;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.proto.Greeting;
+import io.nyala.health.proto.Heartbeat;
+import io.nyala.health.proto.Member;
+import io.nyala.health.proto.MemberList;
+import io.nyala.health.proto.SlowNodeReport;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.InboundMessage;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.Payloads;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.Scheduler;
+import io.nyala.topic.Topic;
+import io.nyala.topic.TopicSink;
+import io.nyala.topic.TopicSnapshot;
+import io.nyala.topic.TopicSubscriber;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's side of the health protocol. Its records merge three sources: the membership topic, the stored view and the
+ * greetings of peers. A record is replaced only by Members.supersedes or by the service's opinion of the same
+ * incarnation, so a restarted service that knows nobody changes nothing. State is confined to the scheduler; public
+ * methods are thread-safe.
+ */
+public final class MembershipClient implements MembershipService, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipClient.class);
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SAVE_DELAY = Duration.ofMillis(500);
+    /** Changes from peers within this delay share one new view. */
+    private static final Duration PEER_CHANGE_DELAY = Duration.ofMillis(5);
+
+    private final RpcTransport transport;
+    private final Scheduler scheduler;
+    private final MembershipConfig config;
+    private final ViewStore store;
+    private final String localName;
+    private final TopicSubscriber subscriber;
+    private final PeerMonitor peerMonitor;
+    private final List<Consumer<MembershipView>> listeners = new CopyOnWriteArrayList<>();
+    /** The records of all workers other than the local one. */
+    private final SortedMap<String, Member> members = new TreeMap<>();
+    /** The service's list, which the load codes follow. */
+    private final SortedMap<String, Member> publishedMembers = new TreeMap<>();
+
+    private ByteString loadCodes = ByteString.EMPTY;
+    private @Nullable Connection serviceConnection;
+    private Registration heartbeatTimer = () -> {};
+    private boolean joined;
+    private boolean draining;
+    private boolean seedNeeded;
+    private boolean viewUpdateScheduled;
+    private boolean saveScheduled;
+    private volatile boolean serviceConnected;
+    private volatile IntSupplier loadSupplier = () -> 0;
+    private volatile MembershipView view;
+
+    /** Loads the stored view. Call it before anything uses transport, since it may raise the incarnation. */
+    public MembershipClient(RpcTransport transport, MembershipConfig config, ViewStore store) {
+        this.transport = transport;
+        this.scheduler = transport.getScheduler();
+        this.config = config;
+        this.store = store;
+        this.localName = transport.getLocalIdentity().name();
+        this.subscriber = new TopicSubscriber(
+                transport, Topic.MEMBERSHIP, () -> List.of(config.serviceAddress()), new Sink(), scheduler);
+        this.peerMonitor = new PeerMonitor(transport, new MonitorOwner());
+        for (Member member : store.loadMembers()) {
+            if (!member.getName().equals(localName)) {
+                members.put(member.getName(), member);
+            } else if (member.getIncarnation() >= transport.getLocalIdentity().incarnation()) {
+                transport.setIncarnation(member.getIncarnation() + 1);
+            }
+        }
+        this.view = buildView();
+    }
+
+    /** Starts to follow the membership topic. Other nodes do not see this worker before joinCluster. */
+    public void start() {
+        transport.registerHandler(HealthMessageTypes.GREETING, this::handleGreeting);
+        Prober.registerHandlers(transport);
+        subscriber.start();
+        scheduler.execute(() -> heartbeatTimer = scheduler.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat));
+    }
+
+    /** Announces the local worker to the service and to the known peers. Call when it is ready to run fragments. */
+    public void joinCluster() {
+        scheduler.execute(() -> {
+            joined = true;
+            members.values().forEach(this::monitorPeer);
+            announceLocalMember();
+        });
+    }
+
+    /** Tells the other nodes to give this worker no new work. */
+    public void startDraining() {
+        scheduler.execute(() -> {
+            draining = true;
+            announceLocalMember();
+        });
+    }
+
+    /** Returns whether the connection to the health service is established and has not been found silent. */
+    public boolean isServiceConnected() {
+        return serviceConnected;
+    }
+
+    @Override
+    public MembershipView getView() {
+        return view;
+    }
+
+    @Override
+    public WorkerInfo getLocalWorker() {
+        WorkerInfo worker = view.findWorker(localName);
+        if (worker == null) {
+            throw new IllegalStateException("node " + localName + " is not a worker");
+        }
+        return worker;
+    }
+
+    @Override
+    public Registration addListener(Consumer<MembershipView> listener) {
+        listeners.add(listener);
+        return () -> listeners.remove(listener);
+    }
+
+    @Override
+    public void setLoadSupplier(IntSupplier supplier) {
+        loadSupplier = supplier;
+    }
+
+    @Override
+    public void reportSlowNode(String workerName) {
+        if (serviceConnected) {
+            transport
+                    .getConnection(config.serviceAddress(), Lane.CONTROL)
+                    .send(
+                            HealthMessageTypes.SLOW_NODE_REPORT,
+                            SlowNodeReport.newBuilder().setName(workerName).build());
+        }
+    }
+
+    @Override
+    public void close() {
+        subscriber.close();
+        scheduler.execute(() -> heartbeatTimer.close());
+    }
+
+    private Member getLocalMember() {
+        return Member.newBuilder()
+                .setName(localName)
+                .setIncarnation(transport.getLocalIdentity().incarnation())
+                .setHost(transport.getLocalAddress().host())
+                .setPort(transport.getLocalAddress().port())
+                .setRack(Objects.requireNonNull(config.rack()))
+                .setDraining(draining)
+                .build();
+    }
+
+    private void announceLocalMember() {
+        updateView();
+        sendHeartbeat();
+        peerMonitor.greetAllPeers();
+    }
+
+    /** The subscriber watches this connection, so heartbeats do not pile up behind a silent service. */
+    private void sendHeartbeat() {
+        Connection connection = transport.getConnection(config.serviceAddress(), Lane.CONTROL);
+        if (connection != serviceConnection) {
+            serviceConnection = connection;
+            serviceConnected = false;
+            connection.addCloseListener(_ -> serviceConnected = false);
+            connection
+                    .request(HealthMessageTypes.PING, Unpooled.EMPTY_BUFFER, _ -> true, Duration.ofMinutes(1))
+                    .thenRunAsync(
+                            () -> {
+                                serviceConnected = connection.isOpen();
+                                seedService(connection);
+                            },
+                            scheduler);
+        }
+        if (joined) {
+            connection.send(
+                    HealthMessageTypes.HEARTBEAT,
+                    Heartbeat.newBuilder()
+                            .setMember(getLocalMember())
+                            .setLoad(loadSupplier.getAsInt())
+                            .build());
+        }
+        seedService(connection);
+    }
+
+    /** Sends the records that the service lacks, for example those of workers that died while it was down. */
+    private void seedService(Connection connection) {
+        if (seedNeeded && serviceConnected) {
+            seedNeeded = false;
+            List<Member> unknownMembers = members.values().stream()
+                    .filter(member -> Members.supersedes(member, publishedMembers.get(member.getName())))
+                    .toList();
+            if (!unknownMembers.isEmpty()) {
+                connection.send(
+                        HealthMessageTypes.SEED,
+                        MemberList.newBuilder().addAllMembers(unknownMembers).build());
+            }
+        }
+    }
+
+    private void handleGreeting(InboundMessage message) {
+        if (!joined) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "node " + localName + " has not joined the cluster");
+        }
+        Greeting greeting = message.parsePayload(Greeting.parser());
+        acceptGreeting(greeting);
+        message.respond(createGreeting(greeting.getSender().getName()));
+    }
+
+    private Greeting createGreeting(String peerName) {
+        return Greeting.newBuilder()
+                .setSender(getLocalMember())
+                .setReceiver(members.getOrDefault(peerName, Member.getDefaultInstance()))
+                .build();
+    }
+
+    private void acceptGreeting(Greeting greeting) {
+        Member sender = greeting.getSender();
+        if (!sender.getName().equals(localName) && Members.supersedes(sender, members.get(sender.getName()))) {
+            putMember(sender);
+            seedNeeded = true;
+            scheduleViewUpdate();
+        }
+        if (greeting.getReceiver().getName().equals(localName)) {
+            rejoinIfDead(greeting.getReceiver());
+        }
+    }
+
+    private void rejoinIfDead(Member ownRecord) {
+        long incarnation = transport.getLocalIdentity().incarnation();
+        if (ownRecord.getIncarnation() > incarnation
+                || (ownRecord.getIncarnation() == incarnation && Members.isDead(ownRecord))) {
+            LOG.warn(
+                    "Worker {}#{} was declared dead or another worker has its name; rejoining as incarnation {}",
+                    localName,
+                    incarnation,
+                    ownRecord.getIncarnation() + 1);
+            transport.setIncarnation(ownRecord.getIncarnation() + 1);
+            announceLocalMember();
+        }
+    }
+
+    private void putMember(Member member) {
+        members.put(member.getName(), member);
+        monitorPeer(member);
+    }
+
+    private void monitorPeer(Member member) {
+        if (joined && config.connectToPeers()) {
+            peerMonitor.updatePeer(member);
+        }
+    }
+
+    private void scheduleViewUpdate() {
+        if (!viewUpdateScheduled) {
+            viewUpdateScheduled = true;
+            scheduler.schedule(PEER_CHANGE_DELAY, () -> {
+                viewUpdateScheduled = false;
+                updateView();
+            });
+        }
+    }
+
+    private void updateView() {
+        view = buildView();
+        for (Consumer<MembershipView> listener : listeners) {
+            try {
+                listener.accept(view);
+            } catch (RuntimeException e) {
+                LOG.error("A membership listener failed", e);
+            }
+        }
+        if (!saveScheduled) {
+            saveScheduled = true;
+            scheduler.schedule(SAVE_DELAY, this::saveView);
+        }
+    }
+
+    private void saveView() {
+        saveScheduled = false;
+        Stream<Member> localMember = config.rack() == null ? Stream.empty() : Stream.of(getLocalMember());
+        store.saveMembers(Stream.concat(members.values().stream(), localMember)
+                .map(Members::clearOpinions)
+                .toList());
+    }
+
+    private MembershipView buildView() {
+        Map<String, Integer> loads = HashMap.newHashMap(publishedMembers.size());
+        if (loadCodes.size() == publishedMembers.size()) {
+            for (String name : publishedMembers.keySet()) {
+                loads.put(name, Members.decodeLoad(loadCodes.byteAt(loads.size())));
+            }
+        }
+        List<WorkerInfo> workers = new ArrayList<>(members.size() + 1);
+        for (Member member : members.values()) {
+            String name = member.getName();
+            workers.add(WorkerInfo.createFrom(member, loads.getOrDefault(name, 0), peerMonitor.isReachable(name)));
+        }
+        if (config.rack() != null) {
+            boolean slow = publishedMembers
+                    .getOrDefault(localName, Member.getDefaultInstance())
+                    .getSlow();
+            Member localMember = getLocalMember().toBuilder().setSlow(slow).build();
+            workers.add(WorkerInfo.createFrom(localMember, loads.getOrDefault(localName, 0), true));
+        }
+        return new MembershipView(workers);
+    }
+
+    private final class MonitorOwner implements PeerMonitor.Owner {
+        @Override
+        public Greeting createGreeting(String peerName) {
+            return MembershipClient.this.createGreeting(peerName);
+        }
+
+        @Override
+        public void acceptGreeting(Greeting greeting) {
+            MembershipClient.this.acceptGreeting(greeting);
+        }
+
+        @Override
+        public boolean isServiceConnected() {
+            return serviceConnected;
+        }
+
+        @Override
+        public void handleReachabilityChange() {
+            scheduleViewUpdate();
+        }
+    }
+
+    private final class Sink implements TopicSink {
+        private long epoch;
+        private long version;
+
+        @Override
+        public long getEpoch() {
+            return epoch;
+        }
+
+        @Override
+        public long getVersion() {
+            return version;
+        }
+
+        @Override
+        public void applyDeltas(List<ByteString> deltas) {
+            boolean membersChanged = false;
+            for (ByteString delta : deltas) {
+                membersChanged |= applyMemberList(delta);
+                version++;
+            }
+            if (membersChanged) {
+                updateView();
+            } else {
+                view = buildView();
+            }
+        }
+
+        @Override
+        public void applySnapshot(long newEpoch, TopicSnapshot snapshot, NodeAddress sourceAddress) {
+            epoch = newEpoch;
+            version = snapshot.version();
+            publishedMembers.clear();
+            seedNeeded = true;
+            applyMemberList(snapshot.payload());
+            updateView();
+            sendHeartbeat();
+        }
+
+        /** Returns whether the list has any member. */
+        private boolean applyMemberList(ByteString payload) {
+            MemberList list = Payloads.parse(MemberList.parser(), Payloads.wrap(payload));
+            for (Member member : list.getMembersList()) {
+                publishedMembers.put(member.getName(), member);
+                Member known = members.get(member.getName());
+                if (member.getName().equals(localName) && config.rack() != null) {
+                    rejoinIfDead(member);
+                } else if (known != null && Members.supersedes(known, member)) {
+                    seedNeeded = true;
+                } else {
+                    putMember(member);
+                }
+            }
+            if (!list.getLoadCodes().isEmpty()) {
+                loadCodes = list.getLoadCodes();
+            }
+            return list.getMembersCount() > 0;
+        }
+    }
+}
