@@ -25,6 +25,10 @@
       <artifactId>nyala-execution</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-common</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,0 +1,28 @@
+package io.nyala.coordinator.client;
+
+import io.nyala.coordinator.format.OutputBuffer;
+import java.io.InputStream;
+
+/** What a session needs from its connection. A lost connection is reported as a NyalaException. */
+public interface ClientChannel {
+    /** Returns the id that the client received in BackendKeyData. */
+    int getProcessId();
+
+    /** Returns a System.nanoTime value at which the current request had been received completely. */
+    long getRequestNanos();
+
+    void sendNotice(Notice notice);
+
+    /**
+     * Asks the client for COPY data. The stream ends at CopyDone, and may be read by another thread while the session's
+     * thread waits. Closing it wakes that thread, and unread data is discarded.
+     */
+    InputStream beginCopyInput(boolean isBinary, int columnCount);
+
+    void beginCopyOutput(boolean isBinary, int columnCount);
+
+    /** Sends the content of row as one CopyData message. */
+    void sendCopyRow(OutputBuffer row);
+
+    void finishCopyOutput();
+}

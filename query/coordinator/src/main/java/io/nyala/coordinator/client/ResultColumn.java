@@ -1,0 +1,20 @@
+package io.nyala.coordinator.client;
+
+import io.nyala.vector.DataType;
+import java.util.List;
+
+/**
+ * A column of a statement's result.
+ *
+ * @param tableOid the OID of the table whose column this is, or 0 if it is computed
+ * @param columnNumber the value of pg_attribute.attnum, or 0 if it is computed
+ */
+public record ResultColumn(String name, DataType type, long tableOid, int columnNumber) {
+    public ResultColumn(String name, DataType type) {
+        this(name, type, 0, 0);
+    }
+
+    public static List<DataType> getTypes(List<ResultColumn> columns) {
+        return columns.stream().map(ResultColumn::type).toList();
+    }
+}

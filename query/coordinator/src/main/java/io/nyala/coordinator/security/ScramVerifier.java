@@ -1,0 +1,93 @@
+package io.nyala.coordinator.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The stored form of a password for SCRAM-SHA-256 (RFC 5802). Its text form is that of PostgreSQL's rolpassword. */
+public record ScramVerifier(int iterationCount, ByteString salt, ByteString storedKey, ByteString serverKey) {
+    private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+    private static final int ITERATION_COUNT = 4096;
+    private static final int SALT_LENGTH = 16;
+    private static final String KEY = "([A-Za-z0-9+/]{43}=)";
+    private static final Pattern TEXT_FORM = Pattern.compile(
+            "SCRAM-SHA-256\\$([1-9]\\d{0,6}):((?:[A-Za-z0-9+/]{4})*[A-Za-z0-9+/]{2}(?:[A-Za-z0-9+/]{2}|[A-Za-z0-9+/]=|==))\\$"
+                    + KEY + ":" + KEY);
+
+    public static ScramVerifier fromPassword(String password) {
+        byte[] salt = ScramFunctions.salt(SALT_LENGTH, new SecureRandom());
+        byte[] saltedPassword = ScramFunctions.saltedPassword(
+                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, ITERATION_COUNT);
+        return new ScramVerifier(
+                ITERATION_COUNT,
+                ByteString.copyFrom(salt),
+                ByteString.copyFrom(
+                        ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword))),
+                ByteString.copyFrom(ScramFunctions.serverKey(MECHANISM, saltedPassword)));
+    }
+
+    /** Returns a verifier that no password matches, so that an unknown user sees the same exchange as a known one. */
+    public static ScramVerifier createUnmatchable(String userName, byte[] secret) {
+        byte[] digest = ScramFunctions.hmac(MECHANISM, secret, userName.getBytes(UTF_8));
+        ByteString key = ByteString.copyFrom(new byte[digest.length]);
+        return new ScramVerifier(ITERATION_COUNT, ByteString.copyFrom(digest, 0, SALT_LENGTH), key, key);
+    }
+
+    /** Returns nothing if text is not in the form that toString produces. */
+    public static Optional<ScramVerifier> parseText(String text) {
+        Matcher matcher = TEXT_FORM.matcher(text);
+        if (!matcher.matches()) {
+            return Optional.empty();
+        }
+        return Optional.of(new ScramVerifier(
+                Integer.parseInt(matcher.group(1)),
+                decodeBase64(matcher.group(2)),
+                decodeBase64(matcher.group(3)),
+                decodeBase64(matcher.group(4))));
+    }
+
+    public boolean matchesPassword(String password) {
+        if (password.isEmpty()) {
+            return false;
+        }
+        byte[] saltedPassword = ScramFunctions.saltedPassword(
+                MECHANISM,
+                StringPreparation.POSTGRESQL_PREPARATION,
+                password.toCharArray(),
+                salt.toByteArray(),
+                iterationCount);
+        return MessageDigest.isEqual(ScramFunctions.serverKey(MECHANISM, saltedPassword), serverKey.toByteArray());
+    }
+
+    public boolean matchesProof(byte[] clientProof, String authMessage) {
+        return clientProof.length == storedKey.size()
+                && ScramFunctions.verifyClientProof(MECHANISM, clientProof, storedKey.toByteArray(), authMessage);
+    }
+
+    public byte[] computeServerSignature(String authMessage) {
+        return ScramFunctions.serverSignature(MECHANISM, serverKey.toByteArray(), authMessage);
+    }
+
+    @Override
+    public String toString() {
+        return "SCRAM-SHA-256$" + iterationCount + ":" + encodeBase64(salt) + "$" + encodeBase64(storedKey) + ":"
+                + encodeBase64(serverKey);
+    }
+
+    private static ByteString decodeBase64(String text) {
+        return ByteString.copyFrom(Base64.getDecoder().decode(text));
+    }
+
+    private static String encodeBase64(ByteString bytes) {
+        return Base64.getEncoder().encodeToString(bytes.toByteArray());
+    }
+}

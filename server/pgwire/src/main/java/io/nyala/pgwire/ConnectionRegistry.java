@@ -1,0 +1,72 @@
+package io.nyala.pgwire;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The open connections of a server, by the key that a CancelRequest presents. Thread-safe. */
+final class ConnectionRegistry {
+    record BackendKey(int processId, int secret) {}
+
+    /** Connections beyond the session limit are needed for cancel requests and for reporting that limit. */
+    private static final int STARTUP_CONNECTION_COUNT = 1024;
+
+    private final Map<BackendKey, PgConnection> connections = new ConcurrentHashMap<>();
+    private final AtomicInteger lastProcessId = new AtomicInteger();
+    private final SecureRandom random = new SecureRandom();
+    private final Semaphore sessionPermits;
+    private final int maxSessionCount;
+
+    ConnectionRegistry(int maxSessionCount) {
+        this.maxSessionCount = maxSessionCount;
+        sessionPermits = new Semaphore(maxSessionCount);
+    }
+
+    BackendKey createKey() {
+        return new BackendKey(lastProcessId.incrementAndGet() & Integer.MAX_VALUE, random.nextInt());
+    }
+
+    void addConnection(BackendKey key, PgConnection connection) {
+        if (connections.size() - STARTUP_CONNECTION_COUNT >= maxSessionCount) {
+            throw createLimitError();
+        }
+        connections.put(key, connection);
+    }
+
+    void removeConnection(BackendKey key) {
+        connections.remove(key);
+    }
+
+    void acquireSessionPermit() {
+        if (!sessionPermits.tryAcquire()) {
+            throw createLimitError();
+        }
+    }
+
+    void releaseSessionPermit() {
+        sessionPermits.release();
+    }
+
+    /** Does nothing if key is wrong, as the protocol requires. */
+    void cancelStatement(BackendKey key) {
+        PgConnection connection = connections.get(key);
+        if (connection != null) {
+            connection.cancelStatement();
+        }
+    }
+
+    Collection<PgConnection> getConnections() {
+        return connections.values();
+    }
+
+    private NyalaException createLimitError() {
+        return new NyalaException(
+                SqlState.TOO_MANY_CONNECTIONS,
+                "sorry, too many clients already: the limit of this worker is " + maxSessionCount);
+    }
+}

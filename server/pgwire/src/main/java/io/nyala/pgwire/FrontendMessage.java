@@ -1,0 +1,75 @@
+package io.nyala.pgwire;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.format.Utf8;
+import java.nio.ByteBuffer;
+
+/** A message from the client, with a read position in its body. Reading past the end is a protocol violation. */
+final class FrontendMessage {
+    private final char type;
+    private final ByteBuffer body;
+
+    FrontendMessage(char type, byte[] body) {
+        this.type = type;
+        this.body = ByteBuffer.wrap(body);
+    }
+
+    char getType() {
+        return type;
+    }
+
+    int getLength() {
+        return body.capacity();
+    }
+
+    int readByte() {
+        checkRemaining(1);
+        return body.get();
+    }
+
+    int readUnsignedShort() {
+        checkRemaining(2);
+        return Short.toUnsignedInt(body.getShort());
+    }
+
+    int readInt() {
+        checkRemaining(4);
+        return body.getInt();
+    }
+
+    /** Reads a zero-terminated string. */
+    String readString() {
+        int start = body.position();
+        int end = start;
+        while (end < body.limit() && body.get(end) != 0) {
+            end++;
+        }
+        checkRemaining(end - start + 1);
+        body.position(end + 1);
+        return Utf8.decodeText(body.array(), start, end - start);
+    }
+
+    ByteBuffer readBytes(int byteCount) {
+        checkRemaining(byteCount);
+        ByteBuffer bytes = body.slice(body.position(), byteCount);
+        body.position(body.position() + byteCount);
+        return bytes;
+    }
+
+    ByteBuffer readRemainingBytes() {
+        return readBytes(body.remaining());
+    }
+
+    void checkEnd() {
+        if (body.hasRemaining()) {
+            throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "invalid message format: unexpected trailing data");
+        }
+    }
+
+    private void checkRemaining(int byteCount) {
+        if (byteCount < 0 || byteCount > body.remaining()) {
+            throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
+        }
+    }
+}

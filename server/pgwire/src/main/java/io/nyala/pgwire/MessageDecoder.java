@@ -1,0 +1,62 @@
+package io.nyala.pgwire;
+
+import io.nyala.common.SqlState;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Splits a byte stream into messages. Memory grows with the bytes received, never with a declared length. */
+final class MessageDecoder {
+    static final int MAX_STARTUP_MESSAGE_BYTES = 10_000;
+    static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /** CopyData may be split at any byte, so a long message is delivered in parts and has no size limit. */
+    private static final int MAX_COPY_PART_BYTES = 64 << 10;
+
+    private final DataInputStream input;
+    private int remainingCopyBytes;
+
+    MessageDecoder(InputStream input) {
+        this.input = new DataInputStream(input);
+    }
+
+    /** Reads a message that has no type byte. */
+    FrontendMessage readStartupMessage() throws IOException {
+        return new FrontendMessage('\0', readBody(readBodyLength(MAX_STARTUP_MESSAGE_BYTES)));
+    }
+
+    FrontendMessage readMessage(int maxByteCount) throws IOException {
+        if (remainingCopyBytes == 0) {
+            char type = (char) input.readUnsignedByte();
+            if (type != 'd') {
+                return new FrontendMessage(type, readBody(readBodyLength(maxByteCount)));
+            }
+            remainingCopyBytes = readBodyLength(Integer.MAX_VALUE);
+        }
+        int partLength = Math.min(remainingCopyBytes, MAX_COPY_PART_BYTES);
+        remainingCopyBytes -= partLength;
+        return new FrontendMessage('d', readBody(partLength));
+    }
+
+    private int readBodyLength(int maxByteCount) throws IOException {
+        int length = input.readInt();
+        if (length < 4) {
+            throw new ConnectionException(SqlState.PROTOCOL_VIOLATION, "invalid message length " + length);
+        }
+        if (length > maxByteCount) {
+            throw new ConnectionException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "message of %d bytes exceeds the limit of %d bytes".formatted(length, maxByteCount));
+        }
+        return length - 4;
+    }
+
+    private byte[] readBody(int length) throws IOException {
+        byte[] body = input.readNBytes(length);
+        if (body.length < length) {
+            throw new EOFException();
+        }
+        return body;
+    }
+}

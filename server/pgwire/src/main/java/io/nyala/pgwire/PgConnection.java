@@ -1,0 +1,124 @@
+package io.nyala.pgwire;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ClientSession;
+import io.nyala.coordinator.client.SessionProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life of one client connection, from its first byte until its session is closed. */
+final class PgConnection {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PgConnection.class);
+    private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);
+
+    private final Socket plainSocket;
+    private final StartupHandler startupHandler;
+    private final SessionProvider sessionProvider;
+    private final ConnectionRegistry registry;
+    private final ConnectionRegistry.BackendKey key;
+    private final MessageQueue messages = new MessageQueue();
+    private volatile @Nullable ClientSession session;
+    private volatile boolean isShutdownRequested;
+
+    PgConnection(
+            Socket plainSocket,
+            StartupHandler startupHandler,
+            SessionProvider sessionProvider,
+            ConnectionRegistry registry) {
+        this.plainSocket = plainSocket;
+        this.startupHandler = startupHandler;
+        this.sessionProvider = sessionProvider;
+        this.registry = registry;
+        key = registry.createKey();
+    }
+
+    /** Returns when the connection has ended. */
+    void serveClient() {
+        CompletableFuture<Boolean> authentication = new CompletableFuture<>();
+        authentication
+                .orTimeout(AUTHENTICATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .exceptionally(_ -> {
+                    closeSocket();
+                    return false;
+                });
+        try {
+            registry.addConnection(key, this);
+            plainSocket.setTcpNoDelay(true);
+            plainSocket.setKeepAlive(true);
+            StartupHandler.StartupRequest request = startupHandler.negotiateEncryption(plainSocket);
+            MessageWriter writer = new MessageWriter(request.socket().getOutputStream());
+            try {
+                Optional<StartupHandler.Login> login = startupHandler.authenticateClient(request, writer);
+                authentication.complete(true);
+                if (login.isPresent()) {
+                    runSession(login.get(), request.socket().getInputStream(), writer);
+                }
+            } catch (RuntimeException e) {
+                writer.writeError("FATAL", QueryProtocol.toClientError(e));
+                writer.flush();
+            }
+        } catch (IOException | NyalaException e) {
+            LOGGER.debug("Connection from {} ended: {}", plainSocket.getRemoteSocketAddress(), e.toString());
+        } finally {
+            authentication.complete(false);
+            closeSocket();
+            registry.removeConnection(key);
+        }
+    }
+
+    void cancelStatement() {
+        ClientSession currentSession = session;
+        if (currentSession != null) {
+            currentSession.cancelStatement();
+        }
+    }
+
+    /** Ends the connection once it is idle outside a transaction. */
+    void requestShutdown() {
+        isShutdownRequested = true;
+        messages.wakeConsumer();
+    }
+
+    void closeSocket() {
+        messages.failQueue(ConnectionException.ofLostConnection());
+        try {
+            plainSocket.close();
+        } catch (IOException e) {
+            LOGGER.debug("Cannot close the connection from {}", plainSocket.getRemoteSocketAddress(), e);
+        }
+    }
+
+    private void runSession(StartupHandler.Login login, InputStream socketInput, MessageWriter writer) {
+        registry.acquireSessionPermit();
+        WireChannel channel = new WireChannel(key.processId(), messages, writer);
+        try (ClientSession openedSession = sessionProvider.openSession(login.userName(), login.parameters(), channel)) {
+            session = openedSession;
+            messages.startReading(socketInput, openedSession::cancelSession);
+            QueryProtocol protocol = new QueryProtocol(openedSession, writer);
+            writer.writeBackendKey(key);
+            protocol.sendReadyForQuery();
+            while (true) {
+                FrontendMessage message = messages.takeMessage(() -> isShutdownRequested && protocol.isIdle());
+                if (message == null) {
+                    throw new ConnectionException(
+                            SqlState.ADMIN_SHUTDOWN, "terminating connection because the worker is stopping");
+                }
+                if (message.getType() == 'X') {
+                    return;
+                }
+                protocol.handleMessage(message);
+            }
+        } finally {
+            registry.releaseSessionPermit();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.nyala.pgwire;
+
+import io.nyala.coordinator.client.SessionProvider;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves version 3.0 of the PostgreSQL protocol, with two virtual threads per connection. */
+public final class PgServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PgServer.class);
+    private static final int ACCEPT_BACKLOG = 1024;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final ServerSocket serverSocket;
+    private final ConnectionRegistry registry;
+    private final StartupHandler startupHandler;
+    private final SessionProvider sessionProvider;
+
+    private PgServer(ServerSocket serverSocket, PgServerConfig config, SessionProvider sessionProvider) {
+        this.serverSocket = serverSocket;
+        this.sessionProvider = sessionProvider;
+        registry = new ConnectionRegistry(config.maxConnectionCount());
+        startupHandler = new StartupHandler(config.tlsContext(), sessionProvider, registry);
+    }
+
+    /** Binds the address and starts to accept connections. */
+    public static PgServer start(PgServerConfig config, SessionProvider sessionProvider) throws IOException {
+        ServerSocket serverSocket = new ServerSocket();
+        try {
+            serverSocket.setReuseAddress(true);
+            serverSocket.bind(config.address(), ACCEPT_BACKLOG);
+        } catch (IOException e) {
+            serverSocket.close();
+            throw e;
+        }
+        PgServer server = new PgServer(serverSocket, config, sessionProvider);
+        Thread.ofVirtual().name("pgwire-accept").start(server::acceptConnections);
+        return server;
+    }
+
+    public int getPort() {
+        return serverSocket.getLocalPort();
+    }
+
+    public int getConnectionCount() {
+        return registry.getConnections().size();
+    }
+
+    /**
+     * Stops accepting connections, and ends each one with SQLSTATE 57P01 as soon as it is idle outside a transaction.
+     * Returns when none is left, or after timeout.
+     */
+    public void drainConnections(Duration timeout) throws InterruptedException {
+        closeServerSocket();
+        long startNanos = System.nanoTime();
+        while (getConnectionCount() > 0 && System.nanoTime() - startNanos < timeout.toNanos()) {
+            registry.getConnections().forEach(PgConnection::requestShutdown);
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Closes every connection, which cancels its statement. */
+    @Override
+    public void close() {
+        closeServerSocket();
+        registry.getConnections().forEach(PgConnection::closeSocket);
+    }
+
+    private void acceptConnections() {
+        while (!serverSocket.isClosed()) {
+            try {
+                PgConnection connection =
+                        new PgConnection(serverSocket.accept(), startupHandler, sessionProvider, registry);
+                Thread.ofVirtual().name("pgwire-session").start(connection::serveClient);
+            } catch (IOException e) {
+                if (!serverSocket.isClosed()) {
+                    LOGGER.warn("Cannot accept a client connection: {}", e.toString());
+                    LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+                }
+            }
+        }
+    }
+
+    private void closeServerSocket() {
+        try {
+            serverSocket.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

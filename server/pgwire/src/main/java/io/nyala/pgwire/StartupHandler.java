@@ -1,0 +1,151 @@
+package io.nyala.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.security.ScramVerifier;
+import java.io.IOException;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the start of a connection: TLS negotiation, cancel requests and authentication. Thread-safe. */
+final class StartupHandler {
+    static final int PROTOCOL_VERSION = 3 << 16;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(StartupHandler.class);
+    private static final int CANCEL_REQUEST = 80877102;
+    private static final int SSL_REQUEST = 80877103;
+    private static final int GSS_ENCRYPTION_REQUEST = 80877104;
+    private static final int AUTHENTICATION_OK = 0;
+    private static final int AUTHENTICATION_SASL = 10;
+    private static final int AUTHENTICATION_SASL_CONTINUE = 11;
+    private static final int AUTHENTICATION_SASL_FINAL = 12;
+
+    /** The client's first message after encryption is settled, and the socket that carries the rest. */
+    record StartupRequest(Socket socket, int code, FrontendMessage message) {}
+
+    record Login(String userName, Map<String, String> parameters) {}
+
+    private final @Nullable SSLContext tlsContext;
+    private final SessionProvider sessionProvider;
+    private final ConnectionRegistry registry;
+    private final SecureRandom random = new SecureRandom();
+    private final byte[] unknownUserSecret = new byte[32];
+
+    StartupHandler(@Nullable SSLContext tlsContext, SessionProvider sessionProvider, ConnectionRegistry registry) {
+        this.tlsContext = tlsContext;
+        this.sessionProvider = sessionProvider;
+        this.registry = registry;
+        random.nextBytes(unknownUserSecret);
+    }
+
+    /** Answers encryption requests. Reads are unbuffered, so no plain text can be taken for part of a TLS session. */
+    StartupRequest negotiateEncryption(Socket plainSocket) throws IOException {
+        Socket socket = plainSocket;
+        Set<Integer> answeredCodes = new HashSet<>();
+        while (true) {
+            FrontendMessage message = new MessageDecoder(socket.getInputStream()).readStartupMessage();
+            int code = message.readInt();
+            if ((code != SSL_REQUEST && code != GSS_ENCRYPTION_REQUEST) || !answeredCodes.add(code)) {
+                return new StartupRequest(socket, code, message);
+            }
+            if (code == SSL_REQUEST && tlsContext != null) {
+                socket.getOutputStream().write('S');
+                socket = tlsContext.getSocketFactory().createSocket(socket, null, true);
+            } else {
+                socket.getOutputStream().write('N');
+            }
+        }
+    }
+
+    /** Returns the authenticated user, or nothing if request was a cancel request. */
+    Optional<Login> authenticateClient(StartupRequest request, MessageWriter writer) throws IOException {
+        FrontendMessage message = request.message();
+        if (request.code() == CANCEL_REQUEST) {
+            registry.cancelStatement(new ConnectionRegistry.BackendKey(message.readInt(), message.readInt()));
+            return Optional.empty();
+        }
+        if (request.code() >>> 16 != PROTOCOL_VERSION >>> 16) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "unsupported frontend protocol %d.%d: server supports 3.0"
+                            .formatted(request.code() >>> 16, request.code() & 0xFFFF));
+        }
+        if (tlsContext != null && !(request.socket() instanceof SSLSocket)) {
+            throw new NyalaException(
+                            SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server accepts TLS connections only")
+                    .withHint("Connect with sslmode=verify-full.");
+        }
+        Map<String, String> parameters = new LinkedHashMap<>();
+        for (String name = message.readString(); !name.isEmpty(); name = message.readString()) {
+            parameters.put(name, message.readString());
+        }
+        List<String> protocolOptions = parameters.keySet().stream()
+                .filter(name -> name.startsWith("_pq_."))
+                .toList();
+        if (request.code() != PROTOCOL_VERSION || !protocolOptions.isEmpty()) {
+            writer.writeNegotiateProtocolVersion(protocolOptions);
+            protocolOptions.forEach(parameters::remove);
+        }
+        String userName = parameters.remove("user");
+        if (userName == null || userName.isEmpty()) {
+            throw new NyalaException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
+        }
+        runScramExchange(userName, request.socket(), writer);
+        return Optional.of(new Login(userName, parameters));
+    }
+
+    private void runScramExchange(String userName, Socket socket, MessageWriter writer) throws IOException {
+        MessageDecoder decoder = new MessageDecoder(socket.getInputStream());
+        writer.writeAuthentication(AUTHENTICATION_SASL, ScramExchange.MECHANISM_NAME + "\0\0");
+        writer.flush();
+        ScramVerifier verifier = sessionProvider
+                .findVerifier(userName)
+                .orElseGet(() -> ScramVerifier.createUnmatchable(userName, unknownUserSecret));
+        FrontendMessage initialResponse = readSaslResponse(decoder);
+        if (!initialResponse.readString().equals(ScramExchange.MECHANISM_NAME)) {
+            throw new NyalaException(
+                    SqlState.PROTOCOL_VIOLATION, "client selected an invalid SASL authentication mechanism");
+        }
+        String clientFirst = UTF_8.decode(initialResponse.readBytes(initialResponse.readInt()))
+                .toString();
+        ScramExchange exchange = new ScramExchange(verifier, clientFirst, ScramFunctions.nonce(24, random));
+        writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
+        writer.flush();
+        String clientFinal =
+                UTF_8.decode(readSaslResponse(decoder).readRemainingBytes()).toString();
+        Optional<String> serverFinal = exchange.verifyClientFinalMessage(clientFinal);
+        if (serverFinal.isEmpty()) {
+            // The name is not logged: users sometimes type their password in its place.
+            LOGGER.info("Password authentication failed for a client at {}", socket.getRemoteSocketAddress());
+            throw new NyalaException(
+                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\"");
+        }
+        writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal.get());
+        writer.writeAuthentication(AUTHENTICATION_OK, "");
+    }
+
+    private static FrontendMessage readSaslResponse(MessageDecoder decoder) throws IOException {
+        FrontendMessage message = decoder.readMessage(MessageDecoder.MAX_STARTUP_MESSAGE_BYTES);
+        if (message.getType() != 'p') {
+            throw new NyalaException(
+                    SqlState.PROTOCOL_VIOLATION, "expected SASL response, got message type " + (int) message.getType());
+        }
+        return message;
+    }
+}

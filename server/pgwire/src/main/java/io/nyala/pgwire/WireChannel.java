@@ -1,0 +1,56 @@
+package io.nyala.pgwire;
+
+import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.format.OutputBuffer;
+import java.io.InputStream;
+
+/** Gives a session its notices and the COPY subprotocol. */
+final class WireChannel implements ClientChannel {
+    private final int processId;
+    private final MessageQueue messages;
+    private final MessageWriter writer;
+
+    WireChannel(int processId, MessageQueue messages, MessageWriter writer) {
+        this.processId = processId;
+        this.messages = messages;
+        this.writer = writer;
+    }
+
+    @Override
+    public int getProcessId() {
+        return processId;
+    }
+
+    @Override
+    public long getRequestNanos() {
+        return messages.getRequestNanos();
+    }
+
+    @Override
+    public void sendNotice(Notice notice) {
+        writer.writeNotice(notice);
+    }
+
+    @Override
+    public InputStream beginCopyInput(boolean isBinary, int columnCount) {
+        writer.writeCopyResponse('G', isBinary, columnCount);
+        writer.flush();
+        return new CopyInputStream(messages);
+    }
+
+    @Override
+    public void beginCopyOutput(boolean isBinary, int columnCount) {
+        writer.writeCopyResponse('H', isBinary, columnCount);
+    }
+
+    @Override
+    public void sendCopyRow(OutputBuffer row) {
+        writer.writeCopyData(row);
+    }
+
+    @Override
+    public void finishCopyOutput() {
+        writer.writeEmptyMessage('c');
+    }
+}
