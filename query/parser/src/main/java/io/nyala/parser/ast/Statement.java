@@ -33,7 +33,7 @@ public sealed interface Statement {
             implements Statement {}
 
     /**
-     * Also SELECT INTO.
+     * CREATE TABLE AS.
      *
      * @param columnNames replaces the names of the first columns of query
      */

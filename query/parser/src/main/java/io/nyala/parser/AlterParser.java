@@ -1,0 +1,104 @@
+package io.nyala.parser;
+
+import io.nyala.parser.Token.Kind;
+import io.nyala.parser.ast.AlterAction;
+import io.nyala.parser.ast.AlterAction.PartitionFilter;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.SqlExpression.Constant;
+import io.nyala.parser.ast.SqlExpression.ConstantKind;
+import io.nyala.parser.ast.Statement;
+import io.nyala.parser.ast.Statement.ObjectKind;
+import io.nyala.parser.ast.TypeName;
+
+/** Parses ALTER. */
+final class AlterParser {
+    private AlterParser() {}
+
+    static Statement parseAlter(TokenStream tokens) {
+        tokens.expectTokens("alter");
+        tokens.rejectFeature("ALTER INDEX", "index");
+        ObjectKind kind = DefinitionParser.parseObjectKind(tokens, "ALTER");
+        if (kind == ObjectKind.ROLE) {
+            return RoleParser.parseAlterRole(tokens);
+        }
+        boolean ifExists = tokens.acceptSequence("if", "exists");
+        tokens.acceptToken("only");
+        QualifiedName name = DefinitionParser.parseObjectName(tokens, kind);
+        return new Statement.Alter(kind, name, ifExists, tokens.parseList(_ -> parseAction(tokens, kind)));
+    }
+
+    private static AlterAction parseAction(TokenStream tokens, ObjectKind kind) {
+        if (tokens.acceptSequence("rename", "to")) {
+            return new AlterAction.Rename(tokens.readIdentifier());
+        } else if (tokens.acceptSequence("owner", "to")) {
+            return new AlterAction.SetOwner(tokens.readIdentifier());
+        } else if (kind == ObjectKind.SCHEMA) {
+            throw tokens.createSyntaxError();
+        } else if (tokens.acceptSequence("set", "schema")) {
+            return new AlterAction.SetSchema(tokens.readIdentifier());
+        } else if (tokens.acceptToken("rename")) {
+            tokens.acceptToken("column");
+            String name = tokens.readIdentifier();
+            tokens.expectTokens("to");
+            return new AlterAction.RenameColumn(name, tokens.readIdentifier());
+        } else if (kind == ObjectKind.VIEW) {
+            throw tokens.createSyntaxError();
+        }
+        tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
+        return switch (tokens.expectAny("add", "drop", "alter", "import", "compact")) {
+            case "add" -> parseAddColumn(tokens);
+            case "drop" -> parseDrop(tokens);
+            case "alter" -> parseAlterColumn(tokens);
+            case "import" -> {
+                tokens.expectTokens("files", "from");
+                yield new AlterAction.ImportFiles(tokens.readText(Kind.STRING));
+            }
+            default -> new AlterAction.Compact();
+        };
+    }
+
+    private static AlterAction parseAddColumn(TokenStream tokens) {
+        tokens.acceptToken("column");
+        boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
+        return new AlterAction.AddColumn(DefinitionParser.parseColumn(tokens), ifNotExists);
+    }
+
+    private static AlterAction parseDrop(TokenStream tokens) {
+        tokens.rejectFeature("a constraint other than NOT NULL", "constraint");
+        boolean isColumn = tokens.acceptToken("column");
+        boolean ifExists = tokens.acceptSequence("if", "exists");
+        if (!isColumn && (tokens.isAtSequence("partition", "(") || tokens.isAtSequence("partition", "if"))) {
+            tokens.readToken();
+            ifExists |= tokens.acceptSequence("if", "exists");
+            return new AlterAction.DropPartition(
+                    tokens.parseParenthesizedList(AlterParser::parsePartitionFilter), ifExists);
+        }
+        return new AlterAction.DropColumn(tokens.readIdentifier(), ifExists, DefinitionParser.parseCascade(tokens));
+    }
+
+    private static PartitionFilter parsePartitionFilter(TokenStream tokens) {
+        String columnName = tokens.readIdentifier();
+        int position = tokens.getPosition();
+        if (tokens.acceptSequence("is", "null")) {
+            return new PartitionFilter(columnName, "=", new Constant(ConstantKind.NULL, "null", position));
+        }
+        String operator = tokens.expectAny("=", "<>", "<", "<=", ">", ">=");
+        return new PartitionFilter(columnName, operator, ExpressionParser.parseArithmetic(tokens));
+    }
+
+    private static AlterAction parseAlterColumn(TokenStream tokens) {
+        tokens.acceptToken("column");
+        String name = tokens.readIdentifier();
+        if (tokens.acceptSequence("set", "not", "null")) {
+            return new AlterAction.SetNotNull(name, true);
+        } else if (tokens.acceptSequence("drop", "not", "null")) {
+            return new AlterAction.SetNotNull(name, false);
+        }
+        tokens.acceptSequence("set", "data");
+        tokens.rejectFeature("this form of ALTER COLUMN", "set", "drop", "reset", "add");
+        tokens.expectTokens("type");
+        TypeName type = TypeParser.parseType(tokens);
+        tokens.rejectFeature("USING or COLLATE in ALTER COLUMN TYPE", "using", "collate");
+        return new AlterAction.SetColumnType(name, type);
+    }
+}

@@ -1,0 +1,218 @@
+package io.nyala.parser;
+
+import io.nyala.common.NyalaException;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.Statement;
+import io.nyala.parser.ast.Statement.ColumnDefinition;
+import io.nyala.parser.ast.Statement.ObjectKind;
+import io.nyala.parser.ast.TypeName;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Parses CREATE, DROP and TRUNCATE. */
+final class DefinitionParser {
+    private static final Set<String> UNSUPPORTED_OBJECTS = Set.of(
+            "aggregate",
+            "cast",
+            "collation",
+            "database",
+            "default",
+            "domain",
+            "extension",
+            "foreign",
+            "function",
+            "materialized",
+            "operator",
+            "owned",
+            "policy",
+            "procedure",
+            "publication",
+            "rule",
+            "sequence",
+            "server",
+            "statistics",
+            "system",
+            "tablespace",
+            "trigger",
+            "type");
+
+    private DefinitionParser() {}
+
+    static Statement parseCreate(TokenStream tokens) {
+        tokens.expectTokens("create");
+        boolean isReplace = tokens.acceptSequence("or", "replace");
+        tokens.rejectFeature("a temporary or unlogged relation", "temp", "temporary", "local", "global", "unlogged");
+        if (tokens.acceptToken("view")) {
+            return parseCreateView(tokens, isReplace);
+        } else if (isReplace) {
+            throw createObjectError(tokens, "CREATE OR REPLACE");
+        }
+        return switch (tokens.peekSyntax()) {
+            case "table" -> parseCreateTable(tokens);
+            case "schema" -> parseCreateSchema(tokens);
+            case "index", "unique" -> parseCreateIndex(tokens);
+            case "role", "user", "group" -> RoleParser.parseCreateRole(tokens);
+            default -> throw createObjectError(tokens, "CREATE");
+        };
+    }
+
+    /** Returns 0A000 if the next token names a kind of PostgreSQL object, and otherwise a syntax error. */
+    static NyalaException createObjectError(TokenStream tokens, String command) {
+        String keyword = tokens.peekSyntax();
+        return UNSUPPORTED_OBJECTS.contains(keyword)
+                ? tokens.createUnsupportedError(command + " " + keyword.toUpperCase(Locale.ROOT))
+                : tokens.createSyntaxError();
+    }
+
+    private static Statement parseCreateTable(TokenStream tokens) {
+        tokens.expectTokens("table");
+        boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
+        QualifiedName name = tokens.readQualifiedName();
+        String afterFirstColumn = tokens.peekToken(2).getSyntax();
+        if (tokens.isAt("(") && !afterFirstColumn.equals(",") && !afterFirstColumn.equals(")")) {
+            List<ColumnDefinition> columns = tokens.parseParenthesizedList(DefinitionParser::parseColumn);
+            return new Statement.CreateTable(name, ifNotExists, columns, parsePartitionColumns(tokens));
+        }
+        List<String> columnNames = tokens.readOptionalColumnNames();
+        List<String> partitionColumns = parsePartitionColumns(tokens);
+        tokens.expectTokens("as");
+        Query query = QueryParser.parseQuery(tokens);
+        boolean hasData = !tokens.acceptSequence("with", "no", "data");
+        tokens.acceptSequence("with", "data");
+        return new Statement.CreateTableAs(name, ifNotExists, columnNames, partitionColumns, query, hasData);
+    }
+
+    private static List<String> parsePartitionColumns(TokenStream tokens) {
+        if (tokens.isAt("partition")) {
+            throw tokens.createUnsupportedError("declarative partitioning")
+                    .withHint("Use PARTITIONED BY (column, ...).");
+        }
+        tokens.rejectFeature("a storage or inheritance option", "inherits", "with", "using", "tablespace");
+        return tokens.acceptSequence("partitioned", "by")
+                ? tokens.parseParenthesizedList(TokenStream::readIdentifier)
+                : List.of();
+    }
+
+    static ColumnDefinition parseColumn(TokenStream tokens) {
+        tokens.rejectFeature("LIKE in CREATE TABLE", "like");
+        rejectConstraint(tokens);
+        int position = tokens.getPosition();
+        String name = tokens.readIdentifier();
+        TypeName type = TypeParser.parseType(tokens);
+        boolean isNotNull = false;
+        while (true) {
+            if (tokens.acceptSequence("not", "null")) {
+                isNotNull = true;
+            } else if (!tokens.acceptToken("null") && !tokens.acceptSequence("default", "null")) {
+                tokens.rejectFeature("a column default", "default", "generated");
+                tokens.rejectFeature("a column collation", "collate");
+                rejectConstraint(tokens);
+                return new ColumnDefinition(name, type, isNotNull, position);
+            }
+        }
+    }
+
+    private static void rejectConstraint(TokenStream tokens) {
+        tokens.rejectFeature(
+                "a constraint other than NOT NULL",
+                "constraint",
+                "primary",
+                "unique",
+                "check",
+                "foreign",
+                "references");
+    }
+
+    private static Statement parseCreateView(TokenStream tokens, boolean isReplace) {
+        QualifiedName name = tokens.readQualifiedName();
+        List<String> columnNames = tokens.readOptionalColumnNames();
+        tokens.rejectFeature("a view option", "with");
+        tokens.expectTokens("as");
+        Token firstToken = tokens.peekToken();
+        Query query = QueryParser.parseQuery(tokens);
+        tokens.rejectFeature("WITH CHECK OPTION", "with");
+        return new Statement.CreateView(name, isReplace, columnNames, query, tokens.getTextFrom(firstToken));
+    }
+
+    private static Statement parseCreateSchema(TokenStream tokens) {
+        tokens.expectTokens("schema");
+        boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
+        if (tokens.acceptToken("authorization")) {
+            String owner = tokens.readIdentifier();
+            return new Statement.CreateSchema(owner, ifNotExists, owner);
+        }
+        String name = tokens.readIdentifier();
+        return new Statement.CreateSchema(
+                name, ifNotExists, tokens.acceptToken("authorization") ? tokens.readIdentifier() : null);
+    }
+
+    private static Statement parseCreateIndex(TokenStream tokens) {
+        boolean isUnique = tokens.acceptToken("unique");
+        tokens.expectTokens("index");
+        tokens.acceptToken("concurrently");
+        tokens.acceptSequence("if", "not", "exists");
+        String name = tokens.isAt("on") ? null : tokens.readIdentifier();
+        tokens.expectTokens("on");
+        QualifiedName table = tokens.readQualifiedName();
+        if (tokens.acceptToken("using")) {
+            tokens.readIdentifier();
+        }
+        return new Statement.CreateIndex(
+                name, table, tokens.parseParenthesizedList(DefinitionParser::parseIndexColumn), isUnique);
+    }
+
+    private static String parseIndexColumn(TokenStream tokens) {
+        tokens.rejectFeature("an index on an expression", "(");
+        String name = tokens.readIdentifier();
+        tokens.rejectFeature("an index on an expression", "(");
+        tokens.acceptAny("asc", "desc");
+        if (tokens.acceptToken("nulls")) {
+            tokens.expectAny("first", "last");
+        }
+        return name;
+    }
+
+    static Statement parseDrop(TokenStream tokens) {
+        tokens.expectTokens("drop");
+        ObjectKind kind = parseObjectKind(tokens, "DROP");
+        boolean ifExists = tokens.acceptSequence("if", "exists");
+        return new Statement.Drop(
+                kind, tokens.parseList(_ -> parseObjectName(tokens, kind)), ifExists, parseCascade(tokens));
+    }
+
+    static ObjectKind parseObjectKind(TokenStream tokens, String command) {
+        if (tokens.acceptAny("role", "user", "group") != null) {
+            return ObjectKind.ROLE;
+        }
+        String keyword = tokens.acceptAny("table", "view", "schema", "index");
+        if (keyword == null) {
+            throw createObjectError(tokens, command);
+        }
+        return ObjectKind.valueOf(keyword.toUpperCase(Locale.ROOT));
+    }
+
+    static QualifiedName parseObjectName(TokenStream tokens, ObjectKind kind) {
+        int position = tokens.getPosition();
+        return kind == ObjectKind.SCHEMA || kind == ObjectKind.ROLE
+                ? new QualifiedName(List.of(tokens.readIdentifier()), position)
+                : tokens.readQualifiedName();
+    }
+
+    static boolean parseCascade(TokenStream tokens) {
+        return "cascade".equals(tokens.acceptAny("cascade", "restrict"));
+    }
+
+    static Statement parseTruncate(TokenStream tokens) {
+        tokens.expectTokens("truncate");
+        tokens.acceptToken("table");
+        tokens.acceptToken("only");
+        List<QualifiedName> tables = tokens.parseList(TokenStream::readQualifiedName);
+        if (tokens.acceptAny("restart", "continue") != null) {
+            tokens.expectTokens("identity");
+        }
+        parseCascade(tokens);
+        return new Statement.Truncate(tables);
+    }
+}

@@ -1,0 +1,125 @@
+package io.nyala.parser;
+
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.TableReference;
+import io.nyala.parser.ast.TableReference.Alias;
+import io.nyala.parser.ast.TableReference.DerivedTable;
+import io.nyala.parser.ast.TableReference.FunctionTable;
+import io.nyala.parser.ast.TableReference.JoinType;
+import io.nyala.parser.ast.TableReference.JoinedTable;
+import io.nyala.parser.ast.TableReference.NamedRelation;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the items of FROM. */
+final class FromParser {
+    private static final Set<String> JOIN_KEYWORDS =
+            Set.of("join", "inner", "left", "right", "full", "cross", "natural");
+
+    private FromParser() {}
+
+    static TableReference parseTableReference(TokenStream tokens) {
+        tokens.enterNesting();
+        TableReference table = parsePrimary(tokens);
+        for (int count = 1; JOIN_KEYWORDS.contains(tokens.peekSyntax()); count++) {
+            tokens.checkLimit(count, ParserLimits.MAX_CHAIN_LENGTH, "joined tables");
+            table = parseJoin(tokens, table);
+        }
+        tokens.leaveNesting();
+        return table;
+    }
+
+    private static TableReference parseJoin(TokenStream tokens, TableReference left) {
+        int position = tokens.getPosition();
+        boolean isCross = tokens.acceptToken("cross");
+        boolean isNatural = !isCross && tokens.acceptToken("natural");
+        JoinType type = isCross ? JoinType.INNER : parseJoinType(tokens);
+        tokens.expectTokens("join");
+        if (isCross || isNatural) {
+            return new JoinedTable(type, left, parsePrimary(tokens), null, List.of(), isNatural, null, position);
+        }
+        // In "a JOIN b JOIN c ON x ON y" the right side is itself a join.
+        TableReference right = parseTableReference(tokens);
+        if (tokens.expectAny("on", "using").equals("on")) {
+            SqlExpression condition = ExpressionParser.parseExpression(tokens);
+            return new JoinedTable(type, left, right, condition, List.of(), false, null, position);
+        }
+        List<String> columnNames = tokens.parseParenthesizedList(TokenStream::readIdentifier);
+        tokens.rejectFeature("an alias of a USING clause", "as");
+        return new JoinedTable(type, left, right, null, columnNames, false, null, position);
+    }
+
+    private static JoinType parseJoinType(TokenStream tokens) {
+        String keyword = tokens.acceptAny("left", "right", "full");
+        tokens.acceptToken(keyword == null ? "inner" : "outer");
+        return keyword == null ? JoinType.INNER : JoinType.valueOf(keyword.toUpperCase(Locale.ROOT));
+    }
+
+    private static TableReference parsePrimary(TokenStream tokens) {
+        boolean isLateral = tokens.acceptToken("lateral");
+        if (tokens.isAt("(")) {
+            return isLateral
+                    ? new DerivedTable(QueryParser.parseParenthesizedQuery(tokens), true, parseAlias(tokens))
+                    : parseParenthesized(tokens);
+        } else if (tokens.acceptSequence("rows", "from")) {
+            return parseFunctionTable(tokens, tokens.parseParenthesizedList(PrimaryParser::parsePrimary));
+        } else if (isAtFunctionCall(tokens)) {
+            return parseFunctionTable(tokens, List.of(PrimaryParser.parsePrimary(tokens)));
+        } else if (isLateral) {
+            throw tokens.createSyntaxError();
+        }
+        tokens.acceptToken("only");
+        NamedRelation relation = new NamedRelation(tokens.readQualifiedName(), parseAlias(tokens));
+        tokens.rejectFeature("TABLESAMPLE", "tablesample");
+        return relation;
+    }
+
+    private static boolean isAtFunctionCall(TokenStream tokens) {
+        int nameLength = tokens.peekToken(1).getSyntax().equals(".") ? 3 : 1;
+        return CallParser.isAtKeywordCall(tokens)
+                || (tokens.peekToken().isLabel()
+                        && tokens.peekToken(nameLength).getSyntax().equals("("));
+    }
+
+    private static TableReference parseFunctionTable(TokenStream tokens, List<SqlExpression> calls) {
+        boolean hasOrdinality = tokens.acceptSequence("with", "ordinality");
+        return new FunctionTable(calls, hasOrdinality, parseAlias(tokens));
+    }
+
+    /** Parses a subquery or a join in parentheses. Which one it is shows only after all opening parentheses. */
+    private static TableReference parseParenthesized(TokenStream tokens) {
+        tokens.expectTokens("(");
+        TableReference inner = QueryParser.isAtQueryKeyword(tokens)
+                ? new DerivedTable(QueryParser.parseQuery(tokens), false, null)
+                : parseTableReference(tokens);
+        if (inner instanceof DerivedTable derived && derived.alias() == null) {
+            Query query = QueryParser.continueQuery(tokens, derived.query());
+            tokens.expectTokens(")");
+            return new DerivedTable(query, false, parseAlias(tokens));
+        }
+        if (!(inner instanceof JoinedTable join) || join.alias() != null) {
+            throw tokens.createSyntaxError();
+        }
+        tokens.expectTokens(")");
+        return new JoinedTable(
+                join.type(),
+                join.left(),
+                join.right(),
+                join.condition(),
+                join.usingColumns(),
+                join.isNatural(),
+                parseAlias(tokens),
+                join.position());
+    }
+
+    private static @Nullable Alias parseAlias(TokenStream tokens) {
+        if (!tokens.acceptToken("as") && !tokens.peekToken().isIdentifier()) {
+            return null;
+        }
+        int position = tokens.getPosition();
+        return new Alias(tokens.readIdentifier(), tokens.readOptionalColumnNames(), position);
+    }
+}

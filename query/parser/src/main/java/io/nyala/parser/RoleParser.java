@@ -1,0 +1,104 @@
+package io.nyala.parser;
+
+import io.nyala.parser.Token.Kind;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Statement;
+import io.nyala.parser.ast.Statement.GrantTarget;
+import io.nyala.parser.ast.Statement.ObjectKind;
+import io.nyala.parser.ast.Statement.RoleOptions;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements about roles and privileges. */
+final class RoleParser {
+    private RoleParser() {}
+
+    static Statement parseCreateRole(TokenStream tokens) {
+        boolean isUser = tokens.readToken().text().equals("user");
+        String name = tokens.readIdentifier();
+        RoleOptions options = parseOptions(tokens, new RoleOptions(isUser, null, null));
+        List<String> memberOf = List.of();
+        if (tokens.acceptToken("in")) {
+            tokens.expectAny("role", "group");
+            memberOf = tokens.parseList(TokenStream::readIdentifier);
+        }
+        return new Statement.CreateRole(name, parseOptions(tokens, options), memberOf);
+    }
+
+    /** Parses what follows ALTER ROLE. */
+    static Statement parseAlterRole(TokenStream tokens) {
+        String name = tokens.readIdentifier();
+        tokens.rejectFeature("this form of ALTER ROLE", "rename", "set", "reset", "in");
+        return new Statement.AlterRole(name, parseOptions(tokens, new RoleOptions(null, null, null)));
+    }
+
+    private static RoleOptions parseOptions(TokenStream tokens, RoleOptions defaults) {
+        @Nullable Boolean canLogin = defaults.canLogin();
+        @Nullable Boolean isSuperuser = defaults.isSuperuser();
+        @Nullable String password = defaults.password();
+        tokens.acceptToken("with");
+        while (!tokens.isAtStatementEnd() && !tokens.isAt("in")) {
+            String keyword = tokens.peekSyntax();
+            switch (keyword) {
+                case "login", "nologin" -> canLogin = tokens.readLabel().equals("login");
+                case "superuser", "nosuperuser" ->
+                    isSuperuser = tokens.readLabel().equals("superuser");
+                case "encrypted", "password" -> {
+                    tokens.acceptToken("encrypted");
+                    tokens.expectTokens("password");
+                    password = tokens.acceptToken("null") ? "" : tokens.readText(Kind.STRING);
+                }
+                case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> tokens.readToken();
+                case "noinherit", "createdb", "createrole", "replication", "bypassrls", "connection", "valid" ->
+                    throw tokens.createUnsupportedError("role option " + keyword.toUpperCase(Locale.ROOT));
+                default -> throw tokens.createSyntaxError();
+            }
+        }
+        return new RoleOptions(canLogin, isSuperuser, password);
+    }
+
+    static Statement parseGrantOrRevoke(TokenStream tokens) {
+        boolean isRevoke = tokens.readToken().text().equals("revoke");
+        if (tokens.peekToken(1).getSyntax().equals("option")) {
+            throw tokens.createUnsupportedError("a grant or admin option");
+        }
+        boolean isAll = tokens.acceptSequence("all", "privileges") || tokens.acceptToken("all");
+        List<String> names = isAll ? List.of() : tokens.parseList(TokenStream::readLabel);
+        tokens.rejectFeature("a column privilege", "(");
+        if (!isAll && !tokens.isAt("on")) {
+            return new Statement.GrantRoles(isRevoke, names, parseGrantees(tokens, isRevoke));
+        }
+        tokens.expectTokens("on");
+        GrantTarget target = parseTarget(tokens);
+        ObjectKind kind = target == GrantTarget.TABLE ? ObjectKind.TABLE : ObjectKind.SCHEMA;
+        List<QualifiedName> objects = tokens.parseList(_ -> DefinitionParser.parseObjectName(tokens, kind));
+        List<String> privileges =
+                names.stream().map(name -> name.toUpperCase(Locale.ROOT)).toList();
+        return new Statement.GrantPrivileges(isRevoke, privileges, target, objects, parseGrantees(tokens, isRevoke));
+    }
+
+    private static GrantTarget parseTarget(TokenStream tokens) {
+        if (tokens.acceptSequence("all", "tables", "in", "schema")) {
+            return GrantTarget.ALL_TABLES_IN_SCHEMA;
+        }
+        if (tokens.peekToken(1).isIdentifier()) {
+            tokens.rejectFeature("a privilege on this kind of object", "all", "database", "function", "sequence");
+            if (tokens.acceptToken("schema")) {
+                return GrantTarget.SCHEMA;
+            }
+        }
+        tokens.acceptToken("table");
+        return GrantTarget.TABLE;
+    }
+
+    private static List<String> parseGrantees(TokenStream tokens, boolean isRevoke) {
+        tokens.expectTokens(isRevoke ? "from" : "to");
+        List<String> grantees = tokens.parseList(TokenStream::readIdentifier);
+        tokens.rejectFeature("a grant or admin option", "with");
+        if (isRevoke) {
+            DefinitionParser.parseCascade(tokens);
+        }
+        return grantees;
+    }
+}

@@ -1,0 +1,118 @@
+package io.nyala.parser;
+
+import static io.nyala.parser.ExpressionParser.parseExpression;
+
+import io.nyala.parser.Token.Kind;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.Query.Cube;
+import io.nyala.parser.ast.Query.GroupingElement;
+import io.nyala.parser.ast.Query.GroupingList;
+import io.nyala.parser.ast.Query.GroupingSets;
+import io.nyala.parser.ast.Query.NamedWindow;
+import io.nyala.parser.ast.Query.Rollup;
+import io.nyala.parser.ast.Query.SelectBlock;
+import io.nyala.parser.ast.Query.SelectItem;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.ColumnReference;
+import io.nyala.parser.ast.SqlExpression.RowConstructor;
+import io.nyala.parser.ast.SqlExpression.Star;
+import io.nyala.parser.ast.TableReference;
+import io.nyala.parser.ast.TableReference.NamedRelation;
+import java.util.List;
+import java.util.Set;
+
+/** Parses one SELECT block, from the keyword to its WINDOW clause. */
+final class SelectParser {
+    private static final Set<String> TOKENS_AFTER_SELECT_LIST =
+            Set.of(")", "from", "where", "group", "having", "order", "limit", "offset", "union", "intersect", "except");
+
+    private SelectParser() {}
+
+    static SelectBlock parseSelect(TokenStream tokens) {
+        tokens.expectTokens("select");
+        boolean isDistinct = "distinct".equals(tokens.acceptAny("distinct", "all"));
+        List<SqlExpression> distinctOn = isDistinct && tokens.acceptToken("on")
+                ? tokens.parseParenthesizedList(ExpressionParser::parseExpression)
+                : List.of();
+        boolean isEmpty = tokens.isAtStatementEnd() || TOKENS_AFTER_SELECT_LIST.contains(tokens.peekSyntax());
+        List<SelectItem> items = isEmpty && !isDistinct ? List.of() : tokens.parseList(SelectParser::parseItem);
+        if (tokens.isAt("into")) {
+            throw tokens.createUnsupportedError("SELECT INTO").withHint("Use CREATE TABLE AS.");
+        }
+        List<TableReference> from =
+                tokens.acceptToken("from") ? tokens.parseList(FromParser::parseTableReference) : List.of();
+        tokens.checkLimit(from.size(), ParserLimits.MAX_CHAIN_LENGTH, "joined tables");
+        SqlExpression where = tokens.acceptToken("where") ? parseExpression(tokens) : null;
+        List<GroupingElement> groupBy = List.of();
+        boolean isGroupByDistinct = false;
+        if (tokens.acceptToken("group")) {
+            tokens.expectTokens("by");
+            isGroupByDistinct = "distinct".equals(tokens.acceptAny("distinct", "all"));
+            groupBy = tokens.parseList(SelectParser::parseGroupingElement);
+        }
+        SqlExpression having = tokens.acceptToken("having") ? parseExpression(tokens) : null;
+        List<NamedWindow> windows =
+                tokens.acceptToken("window") ? tokens.parseList(SelectParser::parseNamedWindow) : List.of();
+        return new SelectBlock(
+                isDistinct && distinctOn.isEmpty(),
+                distinctOn,
+                items,
+                from,
+                where,
+                groupBy,
+                isGroupByDistinct,
+                having,
+                windows);
+    }
+
+    /** Returns the query that selects columnNames, or all columns if the list is empty, from table. */
+    static Query createTableQuery(QualifiedName table, List<String> columnNames) {
+        List<SelectItem> items = columnNames.isEmpty()
+                ? List.of(new SelectItem(new Star(List.of(), table.position()), null))
+                : columnNames.stream()
+                        .map(name -> new SelectItem(new ColumnReference(List.of(name), table.position()), null))
+                        .toList();
+        List<TableReference> from = List.of(new NamedRelation(table, null));
+        return new Query(new SelectBlock(false, List.of(), items, from, null, List.of(), false, null, List.of()));
+    }
+
+    private static SelectItem parseItem(TokenStream tokens) {
+        int position = tokens.getPosition();
+        if (tokens.acceptToken("*")) {
+            return new SelectItem(new Star(List.of(), position), null);
+        }
+        SqlExpression expression = parseExpression(tokens);
+        boolean hasAlias = tokens.acceptToken("as")
+                || tokens.isAt(Kind.QUOTED_IDENTIFIER)
+                || (tokens.isAt(Kind.WORD) && !Keywords.requiresAs(tokens.peekSyntax()));
+        return new SelectItem(expression, hasAlias ? tokens.readLabel() : null);
+    }
+
+    private static GroupingElement parseGroupingElement(TokenStream tokens) {
+        if (tokens.isAtSequence("rollup", "(") || tokens.isAtSequence("cube", "(")) {
+            boolean isRollup = tokens.readToken().text().equals("rollup");
+            List<GroupingList> lists = tokens.parseParenthesizedList(SelectParser::parseGroupingList);
+            return isRollup ? new Rollup(lists) : new Cube(lists);
+        } else if (tokens.acceptSequence("grouping", "sets")) {
+            tokens.enterNesting();
+            List<GroupingElement> elements = tokens.parseParenthesizedList(SelectParser::parseGroupingElement);
+            tokens.leaveNesting();
+            return new GroupingSets(elements);
+        }
+        return tokens.acceptSequence("(", ")") ? new GroupingList(List.of()) : parseGroupingList(tokens);
+    }
+
+    private static GroupingList parseGroupingList(TokenStream tokens) {
+        boolean isParenthesized = tokens.isAt("(");
+        SqlExpression expression = parseExpression(tokens);
+        return new GroupingList(
+                isParenthesized && expression instanceof RowConstructor row ? row.fields() : List.of(expression));
+    }
+
+    private static NamedWindow parseNamedWindow(TokenStream tokens) {
+        String name = tokens.readIdentifier();
+        tokens.expectTokens("as");
+        return new NamedWindow(name, WindowParser.parseDefinition(tokens));
+    }
+}
