@@ -102,7 +102,7 @@ public interface Change {
      */
     record UpdateReplicaSet(int replicaSetId, long baseModifiedVersion, List<String> workerNames) implements Change {}
 
-    record SetWorkerState(String workerName, WorkerState state) implements Change {}
+    record SetWorkerLifecycle(String workerName, WorkerLifecycle lifecycle) implements Change {}
 
     record CreateRole(Role role) implements Change {}
 

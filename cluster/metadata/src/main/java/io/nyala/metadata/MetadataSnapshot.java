@@ -1,5 +1,6 @@
 package io.nyala.metadata;
 
+import io.nyala.metadata.state.MetadataState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +10,11 @@ import java.util.stream.Stream;
 public interface MetadataSnapshot {
     /** Ids below this value are reserved for built-in objects. */
     int FIRST_OBJECT_ID = 16384;
+
+    /** Returns version 0 with only the schema "public" and the superuser "admin", for use without a catalog. */
+    static MetadataSnapshot empty() {
+        return MetadataState.INITIAL.withUncommitted(MetadataState.createBootstrapChanges("admin", null));
+    }
 
     long getVersion();
 
@@ -67,7 +73,7 @@ public interface MetadataSnapshot {
     Collection<ReplicaSet> getReplicaSets();
 
     /** Returns ACTIVE for an unknown name. */
-    WorkerState getWorkerState(String workerName);
+    WorkerLifecycle getWorkerLifecycle(String workerName);
 
     List<String> getWitnessNames();
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A user or a group.
  *
- * @param scramVerifier in PostgreSQL's text form, as ScramVerifier creates it; null if the role has no password
+ * @param scramVerifier in PostgreSQL's text form; null if the role has no password
  * @param memberOfIds the roles whose privileges this role inherits
  */
 public record Role(

@@ -1,7 +1,7 @@
 package io.nyala.metadata;
 
 /** The operator's intent for a worker, independent of its liveness. Stored formats use the ordinal, so only append. */
-public enum WorkerState {
+public enum WorkerLifecycle {
     ACTIVE,
     /** Receives no new files, and hands over its files and its witness role. */
     DRAINING,

@@ -1,0 +1,108 @@
+package io.nyala.metadata;
+
+import com.google.protobuf.ByteString;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.Values;
+import io.nyala.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.datasketches.hll.HllSketch;
+import org.jspecify.annotations.Nullable;
+
+/** Builds WriteStatistics from the vectors of a write. Confined to one thread. */
+public final class StatisticsCollector {
+    private final List<ColumnCollector> collectors;
+
+    /** The catalog derives the statistics of partition key columns itself, so columns need not include them. */
+    public StatisticsCollector(List<Column> columns) {
+        collectors = columns.stream().map(ColumnCollector::new).toList();
+    }
+
+    /** Adds every row of vector to the column at columnIndex. */
+    public void addVector(int columnIndex, Vector vector) {
+        collectors.get(columnIndex).addVector(vector.toFlat());
+    }
+
+    public WriteStatistics build() {
+        return new WriteStatistics(collectors.stream()
+                .filter(collector -> collector.rowCount > 0)
+                .collect(Collectors.toMap(collector -> collector.column.id(), ColumnCollector::buildSketch)));
+    }
+
+    private static final class ColumnCollector {
+        private final Column column;
+        private final HllSketch sketch = new HllSketch(ColumnSketch.LOG_BUCKET_COUNT);
+        private long rowCount;
+        private long nullCount;
+        private @Nullable Object minimum;
+        private @Nullable Object maximum;
+
+        ColumnCollector(Column column) {
+            this.column = column;
+        }
+
+        void addVector(FlatVector vector) {
+            rowCount += vector.size();
+            int minimumRow = -1;
+            int maximumRow = -1;
+            for (int row = 0; row < vector.size(); row++) {
+                if (vector.isNull(row)) {
+                    nullCount++;
+                    continue;
+                }
+                sketch.update(hashRow(vector, row));
+                if (minimumRow < 0 || compareRows(vector, row, minimumRow) < 0) {
+                    minimumRow = row;
+                }
+                if (maximumRow < 0 || compareRows(vector, row, maximumRow) > 0) {
+                    maximumRow = row;
+                }
+            }
+            if (minimumRow >= 0) {
+                Object least = vector.getValue(column.type(), minimumRow);
+                Object greatest = vector.getValue(column.type(), maximumRow);
+                minimum = Values.compareValues(least, minimum) < 0 ? least : minimum;
+                maximum = maximum == null || Values.compareValues(greatest, maximum) > 0 ? greatest : maximum;
+            }
+        }
+
+        ColumnSketch buildSketch() {
+            return new ColumnSketch(
+                    rowCount, nullCount, minimum, maximum, ByteString.copyFrom(sketch.toCompactByteArray()));
+        }
+
+        private long hashRow(FlatVector vector, int row) {
+            if (vector instanceof LongVector longs) {
+                return longs.values()[row];
+            } else if (vector instanceof DoubleVector doubles) {
+                return Double.doubleToLongBits(doubles.values()[row]);
+            } else if (vector instanceof BytesVector bytes) {
+                long hash = 0;
+                int end = bytes.starts()[row] + bytes.lengths()[row];
+for (int index = bytes.starts()[row]; index < end; index++) {
+                    hash = hash * 1_000_003 + bytes.data()[index];
+                }
+                return hash;
+            }
+            return Values.hashValue(vector.getValue(column.type(), row));
+        }
+
+        private int compareRows(FlatVector vector, int left, int right) {
+            if (vector instanceof LongVector longs) {
+                return Long.compare(longs.values()[left], longs.values()[right]);
+            } else if (vector instanceof DoubleVector doubles) {
+                return Values.compareDoubles(doubles.values()[left], doubles.values()[right]);
+            } else if (vector instanceof BytesVector bytes) {
+                int[] starts = bytes.starts(); int[] lengths = bytes.lengths();
+                return Arrays.compareUnsigned(
+                        bytes.data(),
+                        starts[left], starts[left] + lengths[left], bytes.data(), starts[right], starts[right] + lengths[right]);
+            }
+            return Values.compareValues(vector.getValue(column.type(), left), vector.getValue(column.type(), right));
+        }
+    }
+}

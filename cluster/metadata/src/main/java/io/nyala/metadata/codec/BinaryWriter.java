@@ -1,0 +1,109 @@
+package io.nyala.metadata.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.ColumnSketch;
+import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.Grant;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.ViewDefinition;
+import io.nyala.vector.DataType;
+import io.nyala.vector.ValueCodec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes untagged fields in Protocol Buffers' primitive encodings. Equal values give equal bytes on every node, which
+ * content addressing needs and generated messages do not promise. BinaryReader has the matching read methods.
+ */
+public final class BinaryWriter {
+    private static final int BUFFER_BYTES = 256;
+
+    private final ByteString.Output bytes = ByteString.newOutput();
+    private final CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
+
+    /** Writes each field by its class. A collection or map is its size and then its elements; a map in key order. */
+    public BinaryWriter writeFields(Object... fields) {
+        try {
+            for (Object field : fields) {
+                writeField(field);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return this;
+    }
+
+    /** Writes a boxed SQL value, or a list of them. */
+    public BinaryWriter writeValue(@Nullable Object value) {
+        try {
+            ValueCodec.writeValue(output, value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return this;
+    }
+
+    public ByteString toBytes() {
+        try {
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteString();
+    }
+
+    private void writeField(Object field) throws IOException {
+        switch (field) {
+            case Integer number -> output.writeUInt32NoTag(number);
+            case Long number -> output.writeUInt64NoTag(number);
+            case Boolean flag -> output.writeBoolNoTag(flag);
+            case String text -> output.writeStringNoTag(text);
+            case ByteString data -> output.writeBytesNoTag(data);
+            case Enum<?> constant -> output.writeUInt32NoTag(constant.ordinal());
+            case Collection<?> elements -> writeFields(elements.size()).writeFields(elements.toArray());
+            case Map<?, ?> map -> {
+                writeFields(map.size());
+                (map instanceof SortedMap ? map : new TreeMap<>(map)).forEach((key, value) -> writeFields(key, value));
+            }
+            case BlobId id -> {
+                output.writeFixed64NoTag(id.high());
+                output.writeFixed64NoTag(id.low());
+            }
+            default -> writeRecord(field);
+        }
+    }
+
+    private void writeRecord(Object field) {
+        switch (field) {
+            case DataType type -> writeFields(ValueCodec.encodeType(type));
+            case Column column -> writeFields(column.id(), column.name(), column.type(), column.notNull());
+            case ColumnMapping mapping -> writeFields(mapping.namesByColumnId());
+            case ViewDefinition view ->
+                writeFields(view.sqlText(), view.columns(), view.searchPath(), view.dependencies());
+            case ViewDefinition.Dependency dependency -> writeFields(dependency.relationId(), dependency.columnIds());
+            case Role role ->
+                writeFields(role.id(), role.name(), role.superuser(), role.canLogin())
+                        .writeValue(role.scramVerifier())
+                        .writeFields(role.memberOfIds());
+            case Grant grant -> writeFields(grant.granteeId(), grant.privilege());
+            case ColumnStatistics statistics ->
+                writeFields(statistics.distinctCount(), Float.floatToIntBits((float) statistics.nullFraction()))
+                        .writeValue(statistics.minimum())
+                        .writeValue(statistics.maximum());
+            case ColumnSketch sketch ->
+                writeFields(sketch.rowCount(), sketch.nullCount())
+                        .writeValue(sketch.minimum())
+                        .writeValue(sketch.maximum())
+                        .writeFields(sketch.distinctSketch());
+            default -> throw new IllegalArgumentException("no encoding for " + field.getClass());
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.nyala.metadata.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Immutable bytes that are addressed by their hash: a manifest, a table definition, a column mapping or a key chunk. A new
+ * blob is on the heap, and moves to a memory-mapped file at the next checkpoint without its holders noticing.
+ */
+public final class Blob {
+    private volatile ByteBuffer content;
+    private volatile @Nullable BlobId id;
+
+    public Blob(ByteString content) {
+        this.content = ByteBuffer.wrap(content.toByteArray());
+    }
+
+    public Blob(BlobId id, ByteBuffer mappedContent) {
+        this.id = id;
+        this.content = mappedContent;
+    }
+
+    /** Hashes the content on first use, since most blobs are replaced before they are ever stored. */
+    public BlobId getId() {
+        BlobId knownId = id;
+        if (knownId == null) {
+            knownId = BlobId.computeId(getContent());
+            id = knownId;
+        }
+        return knownId;
+    }
+
+    /** Returns a little-endian buffer with its own position. The caller must not write to it. */
+    public ByteBuffer getContent() {
+        return content.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Returns the content without copying it. */
+    public ByteString getBytes() {
+        return UnsafeByteOperations.unsafeWrap(getContent());
+    }
+
+    public int getSizeBytes() {
+        return content.limit();
+    }
+
+    /** Reads from the storage of copy from now on, whose content must be equal. */
+    public void moveTo(Blob copy) {
+        content = copy.content;
+    }
+}

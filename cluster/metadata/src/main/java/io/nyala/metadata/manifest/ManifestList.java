@@ -1,0 +1,81 @@
+package io.nyala.metadata.manifest;
+
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.codec.Blob;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The manifests of one table with their totals. Small appends go to a tail manifest of about TAIL_FILE_COUNT entries,
+ * which is then merged into its predecessor, so that an append encodes about 50 entries whatever the table's size.
+ */
+public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long sizeBytes) {
+    public static final ManifestList EMPTY = new ManifestList(List.of(), 0, 0, 0);
+
+    private static final int TAIL_FILE_COUNT = 64;
+
+    /** What is left after a removal, and manifests of the removed files. */
+    public record Removal(ManifestList remaining, List<Blob> removedManifests) {}
+
+    public ManifestList appendManifests(List<Blob> addedBlobs) {
+        List<Blob> result = new ArrayList<>(blobs);
+        for (Blob blob : addedBlobs) {
+            result.add(blob);
+            mergeTail(result);
+        }
+        return createSuccessor(result, addedBlobs, 1);
+    }
+
+    public Removal removeFiles(FileSelector selector) {
+        List<Blob> remainingBlobs = new ArrayList<>();
+        List<Blob> removedBlobs = new ArrayList<>();
+        List<DataFile> removedFiles = new ArrayList<>();
+        for (Blob blob : blobs) {
+            PackedManifest manifest = new PackedManifest(blob);
+            int[] indexes = selector.selectFiles(manifest);
+            if (indexes.length == 0) {
+                remainingBlobs.add(blob);
+            } else if (indexes.length == manifest.getFileCount()) {
+                removedBlobs.add(blob);
+            } else {
+                List<DataFile> remainingFiles = new ArrayList<>();
+                for (int index = 0; index < manifest.getFileCount(); index++) {
+                    (Arrays.binarySearch(indexes, index) >= 0 ? removedFiles : remainingFiles)
+                            .add(manifest.getFile(index));
+                }
+                remainingBlobs.addAll(ManifestWriter.writeManifests(remainingFiles));
+            }
+        }
+        removedBlobs.addAll(ManifestWriter.writeManifests(removedFiles));
+        return new Removal(createSuccessor(remainingBlobs, removedBlobs, -1), removedBlobs);
+    }
+
+    private ManifestList createSuccessor(List<Blob> newBlobs, List<Blob> changedBlobs, int sign) {
+        long newFileCount = fileCount;
+        long newRowCount = rowCount;
+        long newSizeBytes = sizeBytes;
+        for (Blob blob : changedBlobs) {
+            PackedManifest manifest = new PackedManifest(blob);
+            newFileCount += (long) sign * manifest.getFileCount();
+            newRowCount += sign * manifest.getTotalRowCount();
+            newSizeBytes += sign * manifest.getTotalSizeBytes();
+        }
+        return new ManifestList(List.copyOf(newBlobs), newFileCount, newRowCount, newSizeBytes);
+    }
+
+    private static void mergeTail(List<Blob> blobs) {
+        while (blobs.size() > 1) {
+            PackedManifest last = new PackedManifest(blobs.getLast());
+            PackedManifest previous = new PackedManifest(blobs.get(blobs.size() - 2));
+            boolean tailHasRoom = previous.getFileCount() >= TAIL_FILE_COUNT && last.getFileCount() < TAIL_FILE_COUNT;
+            if (tailHasRoom || previous.getFileCount() + last.getFileCount() > ManifestWriter.MAX_FILE_COUNT) {
+                return;
+            }
+            List<DataFile> files = new ArrayList<>(previous.getFiles());
+            files.addAll(last.getFiles());
+            blobs.removeLast();
+            blobs.set(blobs.size() - 1, ManifestWriter.writeManifests(files).getFirst());
+        }
+    }
+}

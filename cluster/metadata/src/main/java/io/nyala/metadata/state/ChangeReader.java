@@ -1,0 +1,111 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.FileCodec;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.Privilege;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.vector.ValueCodec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Decodes what ChangeWriter encoded. */
+public final class ChangeReader {
+    private final BinaryReader in;
+    private final Supplier<Blob> manifestReader;
+
+    private ChangeReader(BinaryReader in, Supplier<Blob> manifestReader) {
+        this.in = in;
+        this.manifestReader = manifestReader;
+    }
+
+    public static List<Change> decodeChanges(ByteString bytes) {
+        BinaryReader reader = new BinaryReader(bytes);
+        return readChanges(reader, () -> new Blob(reader.readBytes()));
+    }
+
+    static List<Change> readChanges(BinaryReader reader, Supplier<Blob> manifestReader) {
+        ChangeReader changeReader = new ChangeReader(reader, manifestReader);
+        return reader.readList(() -> changeReader.readChange(reader.readEnum(ChangeTag.class)));
+    }
+
+    private Change readChange(ChangeTag tag) {
+        return switch (tag) {
+            case CREATE_SCHEMA -> new Change.CreateSchema(in.readInt(), in.readString(), in.readInt());
+            case RENAME_SCHEMA -> new Change.RenameSchema(in.readInt(), in.readString());
+            case DROP_SCHEMA -> new Change.DropSchema(in.readInt(), in.readBoolean());
+            case CREATE_TABLE ->
+                new Change.CreateTable(
+                        in.readInt(), in.readInt(), in.readString(), in.readInt(), in.readColumns(), in.readInts());
+            case CREATE_VIEW ->
+                new Change.CreateView(
+                        in.readInt(), in.readInt(), in.readString(), in.readInt(), in.readViewDefinition());
+            case DROP_RELATION -> new Change.DropRelation(in.readInt(), in.readBoolean());
+            case RENAME_RELATION -> new Change.RenameRelation(in.readInt(), in.readInt(), in.readString());
+            case SET_OWNER -> new Change.SetOwner(in.readInt(), in.readInt());
+            case ADD_COLUMN ->
+                new Change.AddColumn(in.readInt(), in.readInt(), in.readString(), in.readType(), in.readBoolean());
+            case DROP_COLUMN -> new Change.DropColumn(in.readInt(), in.readInt(), in.readBoolean());
+            case RENAME_COLUMN -> new Change.RenameColumn(in.readInt(), in.readInt(), in.readString());
+            case ALTER_COLUMN_TYPE -> new Change.AlterColumnType(in.readInt(), in.readInt(), in.readType());
+            case DROP_NOT_NULL -> new Change.DropNotNull(in.readInt(), in.readInt());
+            case CREATE_ROLE -> new Change.CreateRole(in.readRole());
+            case ALTER_ROLE -> new Change.AlterRole(in.readRole());
+            case DROP_ROLE -> new Change.DropRole(in.readInt());
+            case SET_MEMBERSHIP -> new Change.SetMembership(in.readInt(), in.readInt(), in.readBoolean());
+            case SET_PRIVILEGES ->
+                new Change.SetPrivileges(
+                        in.readInt(),
+                        in.readInt(),
+                        Set.copyOf(in.readList(() -> in.readEnum(Privilege.class))),
+                        in.readBoolean());
+            case ADD_FILES -> new Change.AddFiles(in.readInt(), readFiles(), readStatistics());
+            case OVERWRITE_PARTITIONS ->
+                new Change.OverwritePartitions(in.readInt(), readFiles(), readStatistics(), in.readLong());
+            case DROP_PARTITIONS -> new Change.DropPartitions(in.readInt(), readKeyValues());
+            case VERIFY_PARTITIONS -> new Change.VerifyPartitions(in.readInt(), readKeyValues(), in.readLong());
+            case REPLACE_FILES -> new Change.ReplaceFiles(in.readInt(), in.readList(in::readLong), readFiles());
+            case RECORD_LABEL -> new Change.RecordLabel(in.readInt(), in.readString());
+            case UPDATE_REPLICA_SET -> new Change.UpdateReplicaSet(in.readInt(), in.readLong(), in.readStrings());
+            case SET_WORKER_LIFECYCLE ->
+                new Change.SetWorkerLifecycle(in.readString(), in.readEnum(WorkerLifecycle.class));
+            case REGISTER_REPLICA_SET -> new Operation.RegisterReplicaSet(in.readStrings());
+            case REGISTER_COLUMN_MAPPING -> new Operation.RegisterColumnMapping(in.readInt(), in.readBytes());
+            case APPEND_MANIFESTS ->
+                new Operation.AppendManifests(in.readInt(), in.readBoolean(), in.readList(manifestReader));
+            case REMOVE_FILES -> new Operation.RemoveFiles(in.readInt(), in.readList(in::readLong));
+            case SET_STATISTICS ->
+                new Operation.SetStatistics(in.readInt(), in.readMap(in::readInt, in::readColumnStatistics));
+            case RECORD_COMMIT_ID -> new Operation.RecordCommitId(in.readLong());
+            case ALLOCATE_OBJECT_IDS -> new Operation.AllocateObjectIds(in.readInt());
+            case BEGIN_WRITE -> new Operation.BeginWrite(in.readString());
+            case CLOSE_WRITE -> new Operation.CloseWrite(in.readLong());
+            case PURGE_RETIRED -> new Operation.PurgeRetired(in.readLong());
+            case SET_WITNESSES -> new Operation.SetWitnesses(in.readStrings());
+            case CONFIRM_WITNESSES -> new Operation.ConfirmWitnesses();
+            case BEGIN_EPOCH -> new Operation.BeginEpoch();
+        };
+    }
+
+    private List<NewFile> readFiles() {
+        return FileCodec.decodeFiles(in.readBytes());
+    }
+
+    private WriteStatistics readStatistics() {
+        return FileCodec.decodeStatistics(in.readBytes());
+    }
+
+    private Map<Integer, Object> readKeyValues() {
+        Map<Integer, Object> values = new HashMap<>();
+        in.readMap(in::readInt, in::readBytes)
+                .forEach((columnId, bytes) -> values.put(columnId, ValueCodec.decodeValue(bytes)));
+        return values;
+    }
+}

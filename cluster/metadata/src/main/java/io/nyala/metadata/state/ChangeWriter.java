@@ -1,0 +1,144 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.FileCodec;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.vector.ValueCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Encodes a change as its tag and its fields in declaration order. ChangeReader is the inverse. */
+public final class ChangeWriter {
+    private ChangeWriter() {}
+
+    public static ByteString encodeChanges(List<? extends Change> changes) {
+        BinaryWriter writer = new BinaryWriter();
+        writeChanges(writer, changes, true);
+        return writer.toBytes();
+    }
+
+    static void writeChanges(BinaryWriter writer, List<? extends Change> changes, boolean inlinesManifests) {
+        writer.writeFields(changes.size());
+        for (Change change : changes) {
+            writer.writeFields((change instanceof Operation operation
+                            ? listOperationFields(operation, inlinesManifests)
+                            : listDefinitionFields(change))
+                    .toArray());
+        }
+    }
+
+    private static List<Object> listDefinitionFields(Change change) {
+        return switch (change) {
+            case Change.CreateSchema c -> List.of(ChangeTag.CREATE_SCHEMA, c.schemaId(), c.name(), c.ownerId());
+            case Change.RenameSchema c -> List.of(ChangeTag.RENAME_SCHEMA, c.schemaId(), c.newName());
+            case Change.DropSchema c -> List.of(ChangeTag.DROP_SCHEMA, c.schemaId(), c.cascade());
+            case Change.CreateTable c ->
+                List.of(
+                        ChangeTag.CREATE_TABLE,
+                        c.tableId(),
+                        c.schemaId(),
+                        c.name(),
+                        c.ownerId(),
+                        c.columns(),
+                        c.partitionColumnIds());
+            case Change.CreateView c ->
+                List.of(ChangeTag.CREATE_VIEW, c.viewId(), c.schemaId(), c.name(), c.ownerId(), c.definition());
+            case Change.DropRelation c -> List.of(ChangeTag.DROP_RELATION, c.relationId(), c.cascade());
+            case Change.RenameRelation c ->
+                List.of(ChangeTag.RENAME_RELATION, c.relationId(), c.newSchemaId(), c.newName());
+            case Change.SetOwner c -> List.of(ChangeTag.SET_OWNER, c.objectId(), c.ownerId());
+            case Change.AddColumn c ->
+                List.of(ChangeTag.ADD_COLUMN, c.tableId(), c.columnId(), c.name(), c.type(), c.notNull());
+            case Change.DropColumn c -> List.of(ChangeTag.DROP_COLUMN, c.tableId(), c.columnId(), c.cascade());
+            case Change.RenameColumn c -> List.of(ChangeTag.RENAME_COLUMN, c.tableId(), c.columnId(), c.newName());
+            case Change.AlterColumnType c ->
+                List.of(ChangeTag.ALTER_COLUMN_TYPE, c.tableId(), c.columnId(), c.newType());
+            case Change.DropNotNull c -> List.of(ChangeTag.DROP_NOT_NULL, c.tableId(), c.columnId());
+            case Change.CreateRole c -> List.of(ChangeTag.CREATE_ROLE, c.role());
+            case Change.AlterRole c -> List.of(ChangeTag.ALTER_ROLE, c.role());
+            case Change.DropRole c -> List.of(ChangeTag.DROP_ROLE, c.roleId());
+            case Change.SetMembership c -> List.of(ChangeTag.SET_MEMBERSHIP, c.groupId(), c.memberId(), c.granted());
+            case Change.SetPrivileges c ->
+                List.of(
+                        ChangeTag.SET_PRIVILEGES,
+                        c.objectId(),
+                        c.granteeId(),
+                        new TreeSet<>(c.privileges()),
+                        c.granted());
+            default -> listFileFields(change);
+        };
+    }
+
+    private static List<Object> listFileFields(Change change) {
+        return switch (change) {
+            case Change.AddFiles c ->
+                List.of(
+                        ChangeTag.ADD_FILES,
+                        c.tableId(),
+                        FileCodec.encodeFiles(c.files()),
+                        FileCodec.encodeStatistics(c.statistics()));
+            case Change.OverwritePartitions c ->
+                List.of(
+                        ChangeTag.OVERWRITE_PARTITIONS,
+                        c.tableId(),
+                        FileCodec.encodeFiles(c.files()),
+                        FileCodec.encodeStatistics(c.statistics()),
+                        c.baseFingerprint());
+            case Change.DropPartitions c ->
+                List.of(ChangeTag.DROP_PARTITIONS, c.tableId(), encodeValues(c.valuesByColumnId()));
+            case Change.VerifyPartitions c ->
+                List.of(
+                        ChangeTag.VERIFY_PARTITIONS,
+                        c.tableId(),
+                        encodeValues(c.valuesByColumnId()),
+                        c.baseFingerprint());
+            case Change.ReplaceFiles c ->
+                List.of(
+                        ChangeTag.REPLACE_FILES,
+                        c.tableId(),
+                        c.removedFileIds(),
+                        FileCodec.encodeFiles(c.addedFiles()));
+            case Change.RecordLabel c -> List.of(ChangeTag.RECORD_LABEL, c.tableId(), c.label());
+            case Change.UpdateReplicaSet c ->
+                List.of(ChangeTag.UPDATE_REPLICA_SET, c.replicaSetId(), c.baseModifiedVersion(), c.workerNames());
+            case Change.SetWorkerLifecycle c -> List.of(ChangeTag.SET_WORKER_LIFECYCLE, c.workerName(), c.lifecycle());
+            default -> throw new IllegalArgumentException("unexpected change " + change.getClass());
+        };
+    }
+
+    private static List<Object> listOperationFields(Operation operation, boolean inlinesManifests) {
+        return switch (operation) {
+            case Operation.RegisterReplicaSet o -> List.of(ChangeTag.REGISTER_REPLICA_SET, o.workerNames());
+            case Operation.RegisterColumnMapping o ->
+                List.of(ChangeTag.REGISTER_COLUMN_MAPPING, o.tableId(), o.encodedMapping());
+            case Operation.AppendManifests o ->
+                List.of(
+                        ChangeTag.APPEND_MANIFESTS,
+                        o.tableId(),
+                        o.replacesPartitions(),
+                        inlinesManifests
+                                ? o.manifests().stream().map(Blob::getBytes).toList()
+                                : o.manifests().size());
+            case Operation.RemoveFiles o -> List.of(ChangeTag.REMOVE_FILES, o.tableId(), o.fileIds());
+            case Operation.SetStatistics o -> List.of(ChangeTag.SET_STATISTICS, o.tableId(), o.statisticsByColumnId());
+            case Operation.RecordCommitId o -> List.of(ChangeTag.RECORD_COMMIT_ID, o.commitId());
+            case Operation.AllocateObjectIds o -> List.of(ChangeTag.ALLOCATE_OBJECT_IDS, o.count());
+            case Operation.BeginWrite o -> List.of(ChangeTag.BEGIN_WRITE, o.workerName());
+            case Operation.CloseWrite o -> List.of(ChangeTag.CLOSE_WRITE, o.writeId());
+            case Operation.PurgeRetired o -> List.of(ChangeTag.PURGE_RETIRED, o.maxVersion());
+            case Operation.SetWitnesses o -> List.of(ChangeTag.SET_WITNESSES, o.workerNames());
+            case Operation.ConfirmWitnesses _ -> List.of(ChangeTag.CONFIRM_WITNESSES);
+            case Operation.BeginEpoch _ -> List.of(ChangeTag.BEGIN_EPOCH);
+        };
+    }
+
+    private static Map<Integer, ByteString> encodeValues(Map<Integer, Object> valuesByColumnId) {
+        Map<Integer, ByteString> encoded = new TreeMap<>();
+        valuesByColumnId.forEach((columnId, value) -> encoded.put(columnId, ValueCodec.encodeValue(value)));
+        return encoded;
+    }
+}

@@ -1,0 +1,135 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.manifest.FileSelector;
+import io.nyala.metadata.manifest.ManifestList;
+import io.nyala.metadata.manifest.PackedManifest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/** Applies the operations on manifests and replica sets. */
+record FileEditor(MetadataState state) {
+    void registerReplicaSet(List<String> workerNames) {
+        int replicaSetId = state.replicaSets.size();
+        putReplicaSet(replicaSetId, workerNames);
+        state.replicaSetIdsByWorkers = state.replicaSetIdsByWorkers.plus(workerNames, replicaSetId);
+    }
+
+    void updateReplicaSet(Change.UpdateReplicaSet change) {
+        ReplicaSet existing = state.getReplicaSet(change.replicaSetId());
+        List<String> workerNames = List.copyOf(new TreeSet<>(change.workerNames()));
+        if (existing.modifiedVersion() != change.baseModifiedVersion()) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "replica set " + existing.id() + " changed at metadata version " + existing.modifiedVersion());
+        }
+        if (workerNames.isEmpty()) {
+            throw new NyalaException(
+                    SqlState.INVALID_PARAMETER_VALUE, "replica set " + existing.id() + " needs at least one worker");
+        }
+        putReplicaSet(existing.id(), workerNames);
+        if (Objects.equals(state.replicaSetIdsByWorkers.get(existing.workerNames()), existing.id())) {
+            state.replicaSetIdsByWorkers = state.replicaSetIdsByWorkers.minus(existing.workerNames());
+        }
+        state.replicaSetIdsByWorkers = state.replicaSetIdsByWorkers.plus(workerNames, existing.id());
+        // An earlier release must not delete copies that the worker has held again since.
+        state.retirements.forEach((version, retirement) -> {
+            List<FileDeletion.ReleasedReplicas> remaining = retirement.replicas().stream()
+                    .filter(released ->
+                            released.replicaSetId() != existing.id() || !workerNames.contains(released.workerName()))
+                    .toList();
+            if (remaining.size() < retirement.replicas().size()) {
+                state.retirements = state.retirements.plus(
+                        version, new MetadataState.Retirement(retirement.manifests(), remaining));
+            }
+        });
+        state.retire(
+                List.of(),
+                existing.workerNames().stream()
+                        .filter(name -> !workerNames.contains(name))
+                        .map(name -> new FileDeletion.ReleasedReplicas(existing.id(), name))
+                        .toList());
+    }
+
+    void registerColumnMapping(Operation.RegisterColumnMapping operation) {
+        TableState table = state.requireTable(operation.tableId());
+        ByteString encoded = operation.encodedMapping();
+        if (encoded.isEmpty()) {
+            TableDefinition definition = table.readDefinition();
+            encoded = new BinaryWriter()
+                    .writeFields(ColumnMapping.of(definition.columns(), definition.getPartitionKey()))
+                    .toBytes();
+        }
+        state.putRelation(table.withFiles(
+                MetadataState.concatenate(table.mappingBlobs, List.of(new Blob(encoded))), table.manifestList));
+    }
+
+    void appendManifests(Operation.AppendManifests operation) {
+        BitSet replicaSetIds = new BitSet();
+        List<List<Object>> partitions = new ArrayList<>();
+        for (Blob blob : operation.manifests()) {
+            PackedManifest manifest = new PackedManifest(blob);
+            for (int index = 0; index < manifest.getFileCount(); index++) {
+                replicaSetIds.set(manifest.getReplicaSetId(index));
+                if (operation.replacesPartitions()) {
+                    partitions.add(manifest.getPartitionValues(index));
+                }
+            }
+        }
+        replicaSetIds.stream().forEach(this::touchReplicaSet);
+        if (operation.replacesPartitions()) {
+            removeFiles(operation.tableId(), FileSelector.ofPartitions(partitions));
+        }
+        TableState table = state.requireTable(operation.tableId());
+        state.putRelation(
+                table.withFiles(table.mappingBlobs, table.manifestList.appendManifests(operation.manifests())));
+    }
+
+    void dropPartitions(Change.DropPartitions change) {
+        removeFiles(change.tableId(), state.requireTable(change.tableId()).createSelector(change.valuesByColumnId()));
+    }
+
+    void removeFiles(int tableId, FileSelector selector) {
+        TableState table = state.requireTable(tableId);
+        ManifestList.Removal removal = table.manifestList.removeFiles(selector);
+        state.retire(removal.removedManifests(), List.of());
+        state.putRelation(table.withFiles(table.mappingBlobs, removal.remaining()));
+    }
+
+    List<FileDeletion> purgeRetired(long maxVersion) {
+        List<FileDeletion> deletions = new ArrayList<>();
+        state.retirements.headMap(maxVersion, true).forEach((version, retirement) -> {
+            state.retirements = state.retirements.minus(version);
+            if (!retirement.manifests().isEmpty()) {
+                deletions.add(new FileDeletion.RemovedFiles(retirement.manifests().stream()
+                        .<Manifest>map(PackedManifest::new)
+                        .toList()));
+            }
+            deletions.addAll(retirement.replicas());
+            // A repair that is copying files to the released worker must not count the copies that are deleted now.
+            retirement.replicas().forEach(released -> touchReplicaSet(released.replicaSetId()));
+        });
+        return deletions;
+    }
+
+    private void touchReplicaSet(int replicaSetId) {
+        putReplicaSet(replicaSetId, state.getReplicaSet(replicaSetId).workerNames());
+    }
+
+    private void putReplicaSet(int replicaSetId, List<String> workerNames) {
+        state.replicaSets =
+                state.replicaSets.plus(replicaSetId, new ReplicaSet(replicaSetId, workerNames, state.version));
+    }
+}

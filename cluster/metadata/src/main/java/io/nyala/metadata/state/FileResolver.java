@@ -1,0 +1,161 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.manifest.FileSelector;
+import io.nyala.metadata.manifest.ManifestWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Detects the conflicts of changes that add or remove files, and turns those changes into operations on packed
+ * manifests. It runs on the catalog and for uncommitted changes; workers receive only the operations.
+ *
+ * @param operationSink applies an operation to state
+ */
+record FileResolver(MetadataState state, Consumer<Change> operationSink) {
+    void addFiles(int tableId, List<NewFile> files, boolean replacesPartitions) {
+        TableState table = state.requireTable(tableId);
+        TableDefinition definition = table.readDefinition();
+        IdentityHashMap<ColumnMapping, Integer> mappingIds = new IdentityHashMap<>();
+        Map<List<String>, Integer> replicaSetIds = new HashMap<>();
+        List<DataFile> entries = new ArrayList<>(files.size());
+        for (NewFile file : files) {
+            if (file.partitionValues().size() != definition.partitionColumnIds().size()
+                    || file.workerNames().isEmpty()) {
+                throw new NyalaException(
+                        SqlState.INTERNAL_ERROR,
+                        "file %d lacks a replica or the partition values of table \"%s\""
+                                .formatted(file.fileId(), table.getName()));
+            }
+            int replicaSetId = replicaSetIds.computeIfAbsent(file.workerNames(), this::resolveReplicaSet);
+            int mappingId = mappingIds.computeIfAbsent(
+                    file.columnMapping(), mapping -> resolveMapping(tableId, definition, mapping));
+            entries.add(new DataFile(
+                    file.fileId(),
+                    file.sizeBytes(),
+                    file.rowCount(),
+                    file.checksum(),
+                    replicaSetId,
+                    mappingId,
+                    file.partitionValues()));
+        }
+        if (!entries.isEmpty()) {
+            operationSink.accept(
+                    new Operation.AppendManifests(tableId, replacesPartitions, ManifestWriter.writeManifests(entries)));
+        }
+    }
+
+    void overwritePartitions(Change.OverwritePartitions change) {
+        TableState table = state.requireTable(change.tableId());
+        checkFingerprint(
+                table,
+                Change.OverwritePartitions.of(table, change.files(), change.statistics())
+                        .baseFingerprint(),
+                change.baseFingerprint());
+        boolean partitioned = !table.getPartitionKey().isEmpty();
+        if (!partitioned) {
+            operationSink.accept(new Change.DropPartitions(table.getId(), Map.of()));
+        }
+        addFiles(table.getId(), change.files(), partitioned);
+    }
+
+    void verifyPartitions(Change.VerifyPartitions change) {
+        TableState table = state.requireTable(change.tableId());
+        checkFingerprint(
+                table,
+                FileIds.computeFingerprint(table.findFiles(change.valuesByColumnId())),
+                change.baseFingerprint());
+    }
+
+    void replaceFiles(Change.ReplaceFiles change) {
+        TableState table = state.requireTable(change.tableId());
+        List<DataFile> removedFiles = change.removedFileIds().isEmpty()
+                ? List.of()
+                : table.selectFiles(FileSelector.ofFileIds(change.removedFileIds()));
+        if (removedFiles.isEmpty()
+                || removedFiles.size() != change.removedFileIds().size()) {
+            throw createConflict(table);
+        }
+        long removedRowCount =
+                removedFiles.stream().mapToLong(DataFile::rowCount).sum();
+        long addedRowCount =
+                change.addedFiles().stream().mapToLong(NewFile::rowCount).sum();
+        if (removedRowCount != addedRowCount) {
+            throw new NyalaException(
+                    SqlState.INTERNAL_ERROR,
+                    "compaction of table \"%s\" would replace %d rows with %d"
+                            .formatted(table.getName(), removedRowCount, addedRowCount));
+        }
+        // A column that was added after the compaction read its files is NULL in all of them, so it needs no check.
+        operationSink.accept(new Operation.RemoveFiles(table.getId(), change.removedFileIds()));
+        addFiles(table.getId(), change.addedFiles(), false);
+    }
+
+    private int resolveReplicaSet(List<String> workerNames) {
+        List<String> sortedNames = List.copyOf(new TreeSet<>(workerNames));
+        if (sortedNames.stream().anyMatch(name -> state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED)) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: one of the workers " + sortedNames + " was removed during the write");
+        }
+        if (!state.replicaSetIdsByWorkers.containsKey(sortedNames)) {
+            operationSink.accept(new Operation.RegisterReplicaSet(sortedNames));
+        }
+        return Objects.requireNonNull(state.replicaSetIdsByWorkers.get(sortedNames));
+    }
+
+    private int resolveMapping(int tableId, TableDefinition definition, ColumnMapping mapping) {
+        TableState table = state.requireTable(tableId);
+        for (Column column : definition.columns()) {
+            if (column.notNull()
+                    && mapping.findName(column.id()) == null
+                    && !definition.partitionColumnIds().contains(column.id())) {
+                throw new NyalaException(
+                        SqlState.NOT_NULL_VIOLATION,
+                        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                                .formatted(column.name(), table.getName()));
+            }
+        }
+        ByteString encoded = new BinaryWriter().writeFields(mapping).toBytes();
+        for (int mappingId = table.mappingBlobs.size() - 1; mappingId >= 0; mappingId--) {
+            Blob existing = table.mappingBlobs.get(mappingId);
+            if (existing.getSizeBytes() == encoded.size() && existing.getBytes().equals(encoded)) {
+                return mappingId;
+            }
+        }
+        boolean isCurrent = mapping.equals(ColumnMapping.of(definition.columns(), definition.getPartitionKey()));
+        operationSink.accept(new Operation.RegisterColumnMapping(tableId, isCurrent ? ByteString.EMPTY : encoded));
+        return table.mappingBlobs.size();
+    }
+
+    private static void checkFingerprint(TableState table, long currentFingerprint, long baseFingerprint) {
+        if (currentFingerprint != baseFingerprint) {
+            throw createConflict(table);
+        }
+    }
+
+    private static NyalaException createConflict(TableState table) {
+        return new NyalaException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access due to a concurrent change of the same partitions of table \""
+                                + table.getName() + "\"")
+                .withHint("The transaction might succeed if retried.");
+    }
+}

@@ -1,0 +1,51 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.codec.Blob;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The most recent 64-bit keys with the version that recorded each, in chunks of 16-byte entries, oldest first. */
+record KeyLog(List<Blob> chunks, int chunkKeyCount, int maxChunkCount) {
+    private static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+    KeyLog appendKey(long key, long version) {
+        List<Blob> newChunks = new ArrayList<>(chunks);
+        boolean hasRoom = !chunks.isEmpty() && chunks.getLast().getSizeBytes() < chunkKeyCount * ENTRY_BYTES;
+        ByteString previousEntries = hasRoom ? newChunks.removeLast().getBytes() : ByteString.EMPTY;
+        ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(key)
+                .putLong(version);
+        newChunks.add(new Blob(previousEntries.concat(ByteString.copyFrom(entry.flip()))));
+        return withChunks(newChunks.subList(Math.max(0, newChunks.size() - maxChunkCount), newChunks.size()));
+    }
+
+    KeyLog withChunks(List<Blob> newChunks) {
+        return new KeyLog(List.copyOf(newChunks), chunkKeyCount, maxChunkCount);
+    }
+
+    /** Returns the version that recorded key, if it is above minVersion. */
+    OptionalLong findVersion(long key, long minVersion) {
+        for (Blob chunk : chunks.reversed()) {
+            ByteBuffer entries = chunk.getContent();
+            for (int offset = entries.limit() - ENTRY_BYTES; offset >= 0; offset -= ENTRY_BYTES) {
+                long version = entries.getLong(offset + Long.BYTES);
+                if (version <= minVersion) {
+                    return OptionalLong.empty();
+                } else if (entries.getLong(offset) == key) {
+                    return OptionalLong.of(version);
+                }
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    /** Whether every key that was recorded after version is still present. */
+    boolean coversVersion(long version) {
+        return chunks.size() < maxChunkCount || chunks.getFirst().getContent().getLong(Long.BYTES) <= version;
+    }
+}

@@ -1,0 +1,197 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.manifest.FileSelector;
+import io.nyala.metadata.manifest.PackedManifest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the successor of a state, deterministically and without I/O. The catalog gives it a commit's changes and
+ * publishes the resulting delta; a worker gives it that delta and reaches the same state. After an exception the editor
+ * must be discarded, which leaves the base state untouched.
+ */
+public final class MetadataEditor {
+    /** Ids that a lost suffix of the log may have handed out are skipped when an epoch begins. */
+    private static final int EPOCH_ID_GAP = 1024;
+
+    private final MetadataState state;
+    private final List<Change> operations = new ArrayList<>();
+    private final List<FileDeletion> deletions = new ArrayList<>();
+    private final List<Blob> addedManifests = new ArrayList<>();
+    private @Nullable LongSet addedFileIds;
+
+    /** A new version, the delta that leads to it, and the deletion records in that delta. */
+    public record Result(MetadataState state, Delta delta, List<FileDeletion> deletions) {}
+
+    /** Starts the version after base. */
+    public MetadataEditor(MetadataState base) {
+        state = new MetadataState(base);
+        state.version++;
+    }
+
+    /** @param blobSource returns each blob of Delta.readBlobIds */
+    public static Result applyDelta(MetadataState base, ByteString encodedDelta, Function<BlobId, Blob> blobSource) {
+        if (Delta.readPreviousHash(encodedDelta) != base.chainHash) {
+            throw new NyalaException(
+                    SqlState.DATA_CORRUPTED, "the metadata log has forked at or before version " + base.version);
+        }
+        MetadataEditor editor = new MetadataEditor(base);
+        Delta.readOperations(encodedDelta, blobSource).forEach(editor::applyOperation);
+        return editor.finish(new Delta(
+                encodedDelta,
+                Delta.readBlobIds(encodedDelta).stream().map(blobSource).toList()));
+    }
+
+    static MetadataState applyUncommitted(MetadataState base, List<? extends Change> changes) {
+        MetadataEditor editor = new MetadataEditor(base);
+        changes.forEach(editor::applyChange);
+        editor.state.version = base.version;
+        return editor.state;
+    }
+
+    /** Returns the state so far. It is valid until the next change. */
+    public MetadataState getState() {
+        return state;
+    }
+
+    public void applyChange(Change change) {
+        FileResolver resolver = new FileResolver(state, this::applyOperation);
+        switch (change) {
+            case Change.AddFiles add -> resolver.addFiles(add.tableId(), add.files(), false);
+            case Change.OverwritePartitions overwrite -> resolver.overwritePartitions(overwrite);
+            case Change.VerifyPartitions verify -> resolver.verifyPartitions(verify);
+            case Change.ReplaceFiles replace -> resolver.replaceFiles(replace);
+            default -> applyOperation(change);
+        }
+    }
+
+    public List<Change> getOperations() {
+        return operations;
+    }
+
+    public Result finish() {
+        return finish(Delta.encode(state.chainHash, operations));
+    }
+
+    private Result finish(Delta delta) {
+        state.chainHash = Delta.computeHash(delta.bytes());
+        return new Result(state, delta, deletions);
+    }
+
+    private void applyOperation(Change change) {
+        operations.add(change);
+        RelationEditor relations = new RelationEditor(state);
+        RoleEditor roles = new RoleEditor(state);
+        switch (change) {
+            case Operation operation -> applyCatalogOperation(operation);
+            case Change.AddColumn add -> new ColumnEditor(state, add.tableId()).addColumn(add);
+            case Change.DropColumn drop -> new ColumnEditor(state, drop.tableId()).dropColumn(drop);
+            case Change.RenameColumn rename -> new ColumnEditor(state, rename.tableId()).renameColumn(rename);
+            case Change.AlterColumnType alter -> new ColumnEditor(state, alter.tableId()).alterColumnType(alter);
+            case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);
+            case Change.DropPartitions drop -> new FileEditor(state).dropPartitions(drop);
+            case Change.UpdateReplicaSet update -> new FileEditor(state).updateReplicaSet(update);
+            case Change.CreateSchema create -> relations.createSchema(create);
+            case Change.RenameSchema rename -> relations.renameSchema(rename);
+            case Change.DropSchema drop -> relations.dropSchema(drop);
+            case Change.CreateTable create -> relations.createTable(create);
+            case Change.CreateView create -> relations.createView(create);
+            case Change.DropRelation drop -> relations.dropRelation(drop);
+            case Change.RenameRelation rename -> relations.renameRelation(rename);
+            case Change.SetOwner setOwner -> relations.setOwner(setOwner);
+            case Change.CreateRole create -> roles.createRole(create.role());
+            case Change.AlterRole alter -> roles.alterRole(alter.role());
+            case Change.DropRole drop -> roles.dropRole(drop.roleId());
+            case Change.SetMembership membership -> roles.setMembership(membership);
+            case Change.SetPrivileges privileges -> roles.setPrivileges(privileges);
+            case Change.RecordLabel label ->
+                state.labels = state.labels.appendKey(
+                        MetadataState.computeLabelKey(label.tableId(), label.label()), state.version);
+            case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
+            default -> throw new IllegalArgumentException("unexpected change " + change.getClass());
+        }
+    }
+
+    private void applyCatalogOperation(Operation operation) {
+        FileEditor files = new FileEditor(state);
+        switch (operation) {
+            case Operation.AppendManifests append -> {
+                files.appendManifests(append);
+                addedManifests.addAll(append.manifests());
+            }
+            case Operation.RegisterReplicaSet register -> files.registerReplicaSet(register.workerNames());
+            case Operation.RegisterColumnMapping register -> files.registerColumnMapping(register);
+            case Operation.RemoveFiles remove ->
+                files.removeFiles(remove.tableId(), FileSelector.ofFileIds(remove.fileIds()));
+            case Operation.SetStatistics set -> new ColumnEditor(state, set.tableId()).setStatistics(set);
+            case Operation.RecordCommitId commit ->
+                state.commitIds = state.commitIds.appendKey(commit.commitId(), state.version);
+            case Operation.AllocateObjectIds allocate ->
+                state.nextObjectId = Math.addExact(state.nextObjectId, allocate.count());
+            case Operation.BeginWrite begin ->
+                state.openWrites = state.openWrites.plus(state.nextWriteId++, begin.workerName());
+            case Operation.CloseWrite close -> closeWrite(close.writeId());
+            case Operation.PurgeRetired purge -> deletions.addAll(files.purgeRetired(purge.maxVersion()));
+            case Operation.SetWitnesses set -> setWitnesses(set.workerNames());
+            case Operation.ConfirmWitnesses _ ->
+                state.witnesses = new WitnessSet(state.witnesses.names(), state.witnesses.sinceVersion(), List.of());
+            case Operation.BeginEpoch _ -> {
+                state.epoch++;
+                state.nextWriteId += EPOCH_ID_GAP;
+            }
+        }
+    }
+
+    private void closeWrite(long writeId) {
+        if (!state.openWrites.containsKey(writeId)) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE, "write " + writeId + " has been aborted, and its files deleted");
+        }
+        state.openWrites = state.openWrites.minus(writeId);
+        deletions.add(new FileDeletion.ClosedWrite(writeId, this::isFileAdded));
+    }
+
+    /** Collects the ids on first use, since most workers hold no file of a given write. */
+    private synchronized boolean isFileAdded(long fileId) {
+        if (addedFileIds == null) {
+            addedFileIds = new LongOpenHashSet();
+            for (Blob blob : addedManifests) {
+                PackedManifest manifest = new PackedManifest(blob);
+                for (int index = 0; index < manifest.getFileCount(); index++) {
+                    addedFileIds.add(manifest.getFileId(index));
+                }
+            }
+        }
+        return addedFileIds.contains(fileId);
+    }
+
+    private void setWitnesses(List<String> workerNames) {
+        if (!state.witnesses.previousNames().isEmpty()) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE, "the previous change of the witness set is not confirmed yet");
+        }
+        state.witnesses = new WitnessSet(workerNames, state.version, state.witnesses.names());
+    }
+
+    private void setWorkerLifecycle(Change.SetWorkerLifecycle change) {
+        if (state.getWorkerLifecycle(change.workerName()) == WorkerLifecycle.REMOVED
+                && change.lifecycle() != WorkerLifecycle.REMOVED) {
+            throw new NyalaException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "worker \"" + change.workerName() + "\" has been removed for good");
+        }
+        state.workerLifecycles = state.workerLifecycles.plus(change.workerName(), change.lifecycle());
+    }
+}

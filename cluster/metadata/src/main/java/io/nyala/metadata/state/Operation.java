@@ -1,0 +1,44 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.codec.Blob;
+import java.util.List;
+import java.util.Map;
+
+/** The changes that only the catalog produces: its own bookkeeping, and the resolved form of changes that add files. */
+public sealed interface Operation extends Change {
+    /** Creates the replica set with the next id. */
+    record RegisterReplicaSet(List<String> workerNames) implements Operation {}
+
+    /** Gives a table its next column mapping. An empty encodedMapping stands for the table's current column names. */
+    record RegisterColumnMapping(int tableId, ByteString encodedMapping) implements Operation {}
+
+    /** @param replacesPartitions whether to remove the existing files of the same partitions first */
+    record AppendManifests(int tableId, boolean replacesPartitions, List<Blob> manifests) implements Operation {}
+
+    record RemoveFiles(int tableId, List<Long> fileIds) implements Operation {}
+
+    record SetStatistics(int tableId, Map<Integer, ColumnStatistics> statisticsByColumnId) implements Operation {}
+
+    record RecordCommitId(long commitId) implements Operation {}
+
+    record AllocateObjectIds(int count) implements Operation {}
+
+    /** Opens the write with the next id. */
+    record BeginWrite(String workerName) implements Operation {}
+
+    record CloseWrite(long writeId) implements Operation {}
+
+    /** The deletion record for the files and replicas that were retired at or before maxVersion. */
+    record PurgeRetired(long maxVersion) implements Operation {}
+
+    record SetWitnesses(List<String> workerNames) implements Operation {}
+
+    /** Records that a majority of the previous witnesses has applied the last SetWitnesses. */
+    record ConfirmWitnesses() implements Operation {}
+
+    /** Marks the history that a leader has verified against the witnesses, so that it outranks any fork of it. */
+    record BeginEpoch() implements Operation {}
+}

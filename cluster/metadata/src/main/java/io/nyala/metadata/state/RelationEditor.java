@@ -1,0 +1,238 @@
+package io.nyala.metadata.state;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.Schema;
+import io.nyala.metadata.ViewDefinition;
+import io.nyala.metadata.ViewMetadata;
+import io.nyala.metadata.manifest.ManifestList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Validates and applies the changes of schemas, of views, and of tables as a whole. */
+record RelationEditor(MetadataState state) {
+    void createSchema(Change.CreateSchema change) {
+        checkSchemaNameIsFree(change.name());
+        state.requireRole(change.ownerId());
+        state.claimObjectId(change.schemaId());
+        state.putSchema(new Schema(change.schemaId(), change.name(), change.ownerId()));
+    }
+
+    void renameSchema(Change.RenameSchema change) {
+        Schema schema = state.requireSchema(change.schemaId());
+        checkSchemaNameIsFree(change.newName());
+        findRelations(schema).forEach(relation -> checkNoDependentView(relation, 0, "rename schema " + schema.name()));
+        state.schemaIdsByName = state.schemaIdsByName.minus(schema.name());
+        state.putSchema(new Schema(schema.id(), change.newName(), schema.ownerId()));
+    }
+
+    void dropSchema(Change.DropSchema change) {
+        Schema schema = state.requireSchema(change.schemaId());
+        List<Relation> members = findRelations(schema);
+        if (!members.isEmpty() && !change.cascade()) {
+            throw createDropError("schema " + schema.name(), members.getFirst());
+        }
+        members.forEach(this::dropWithDependents);
+        state.schemas = state.schemas.minus(schema.id());
+        state.schemaIdsByName = state.schemaIdsByName.minus(schema.name());
+        state.grants = state.grants.minus(schema.id());
+    }
+
+    void createTable(Change.CreateTable change) {
+        checkNewRelation(change.tableId(), change.schemaId(), change.name(), change.ownerId());
+        ColumnEditor.checkColumns(change.columns());
+        int nextColumnId = change.columns().stream().mapToInt(Column::id).max().orElse(0) + 1;
+        TableDefinition definition =
+                new TableDefinition(change.columns(), change.partitionColumnIds(), nextColumnId, Map.of());
+        if (Set.copyOf(definition.getPartitionKey()).size()
+                != change.partitionColumnIds().size()) {
+            throw new NyalaException(
+                    SqlState.INVALID_TABLE_DEFINITION, "the partition key must name distinct columns of the table");
+        }
+        if (change.partitionColumnIds().size() == change.columns().size()) {
+            throw new NyalaException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "table \"" + change.name() + "\" needs a column that is not a partition key");
+        }
+        state.putRelation(new TableState(
+                change.tableId(),
+                change.schemaId(),
+                change.name(),
+                change.ownerId(),
+                definition.encode(),
+                List.of(),
+                ManifestList.EMPTY));
+    }
+
+    void createView(Change.CreateView change) {
+        ViewDefinition definition = change.definition();
+        ColumnEditor.checkColumns(definition.columns());
+        for (ViewDefinition.Dependency dependency : definition.dependencies()) {
+            Relation relation = state.requireRelation(dependency.relationId());
+            dependency
+                    .columnIds()
+                    .forEach(columnId -> ColumnEditor.requireColumn(relation.getColumns(), columnId, relation));
+            if (dependsOn(relation, change.viewId())) {
+                throw new NyalaException(
+                        SqlState.INVALID_RECURSION, "view \"" + change.name() + "\" would depend on itself");
+            }
+        }
+        ViewMetadata existing = state.views.get(change.viewId());
+        if (existing == null) {
+            checkNewRelation(change.viewId(), change.schemaId(), change.name(), change.ownerId());
+            state.putRelation(
+                    new ViewMetadata(change.viewId(), change.schemaId(), change.name(), change.ownerId(), definition));
+        } else {
+            checkViewColumnsAreKept(existing.getColumns(), definition.columns());
+            state.putRelation(new ViewMetadata(
+                    existing.getId(), existing.getSchemaId(), existing.getName(), existing.getOwnerId(), definition));
+        }
+    }
+
+    void dropRelation(Change.DropRelation change) {
+        Relation relation = state.requireRelation(change.relationId());
+        dropDependentViews(relation, 0, change.cascade(), describeRelation(relation));
+        dropWithDependents(relation);
+    }
+
+    void renameRelation(Change.RenameRelation change) {
+        Relation relation = state.requireRelation(change.relationId());
+        checkRelationNameIsFree(change.newSchemaId(), change.newName());
+        checkNoDependentView(relation, 0, "rename " + describeRelation(relation));
+        state.removeRelation(relation);
+        state.putRelation(copyRelation(relation, change.newSchemaId(), change.newName(), relation.getOwnerId()));
+    }
+
+    void setOwner(Change.SetOwner change) {
+        state.requireRole(change.ownerId());
+        Schema schema = state.schemas.get(change.objectId());
+        if (schema != null) {
+            state.putSchema(new Schema(schema.id(), schema.name(), change.ownerId()));
+        } else {
+            Relation relation = state.requireRelation(change.objectId());
+            state.putRelation(copyRelation(relation, relation.getSchemaId(), relation.getName(), change.ownerId()));
+        }
+    }
+
+    /** Refuses action if a view names the column columnId of relation, or for columnId 0 the relation at all. */
+    void checkNoDependentView(Relation relation, int columnId, String action) {
+        List<ViewMetadata> dependents = findDependentViews(relation, columnId);
+        if (!dependents.isEmpty()) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "cannot " + action + " because view "
+                                    + dependents.getFirst().getName() + " depends on it")
+                    .withHint("Drop the view, make the change and create the view again, in one transaction.");
+        }
+    }
+
+    void dropDependentViews(Relation relation, int columnId, boolean cascade, String objectDescription) {
+        List<ViewMetadata> dependents = findDependentViews(relation, columnId);
+        if (!dependents.isEmpty() && !cascade) {
+            throw createDropError(objectDescription, dependents.getFirst());
+        }
+        dependents.forEach(this::dropWithDependents);
+    }
+
+    private void dropWithDependents(Relation relation) {
+        state.removeRelation(relation);
+        state.grants = state.grants.minus(relation.getId());
+        if (relation instanceof TableState table) {
+            state.retire(table.manifestList.blobs(), List.of());
+        }
+        findDependentViews(relation, 0).forEach(this::dropWithDependents);
+    }
+
+    private List<ViewMetadata> findDependentViews(Relation relation, int columnId) {
+        return state.views.values().stream()
+                .filter(view -> view.getDefinition().dependencies().stream()
+                        .anyMatch(dependency -> dependency.relationId() == relation.getId()
+                                && (columnId == 0 || dependency.columnIds().contains(columnId))))
+                .toList();
+    }
+
+    private boolean dependsOn(Relation relation, int viewId) {
+        Set<Integer> visitedIds = new HashSet<>();
+        Deque<Integer> pendingIds = new ArrayDeque<>(List.of(relation.getId()));
+        while (!pendingIds.isEmpty()) {
+            int relationId = pendingIds.pop();
+            ViewMetadata view = state.views.get(relationId);
+            if (visitedIds.add(relationId) && view != null) {
+                view.getDefinition().dependencies().forEach(dependency -> pendingIds.add(dependency.relationId()));
+            }
+        }
+        return visitedIds.contains(viewId);
+    }
+
+    private List<Relation> findRelations(Schema schema) {
+        return state.relations.values().stream()
+                .filter(relation -> relation.getSchemaId() == schema.id())
+                .toList();
+    }
+
+    private void checkNewRelation(int relationId, int schemaId, String name, int ownerId) {
+        checkRelationNameIsFree(schemaId, name);
+        state.requireRole(ownerId);
+        state.claimObjectId(relationId);
+    }
+
+    private void checkRelationNameIsFree(int schemaId, String name) {
+        state.requireSchema(schemaId);
+        if (state.findRelation(schemaId, name).isPresent()) {
+            throw new NyalaException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+        }
+    }
+
+    private void checkSchemaNameIsFree(String name) {
+        if (state.findSchema(name).isPresent()) {
+            throw new NyalaException(SqlState.DUPLICATE_SCHEMA, "schema \"" + name + "\" already exists");
+        }
+    }
+
+    private static void checkViewColumnsAreKept(List<Column> oldColumns, List<Column> newColumns) {
+        if (newColumns.size() < oldColumns.size()) {
+            throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+        }
+        for (int index = 0; index < oldColumns.size(); index++) {
+            Column oldColumn = oldColumns.get(index);
+            Column newColumn = newColumns.get(index);
+            if (!oldColumn.name().equals(newColumn.name())) {
+                throw new NyalaException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot change name of view column \"%s\" to \"%s\""
+                                .formatted(oldColumn.name(), newColumn.name()));
+            }
+            if (!oldColumn.type().equals(newColumn.type())) {
+                throw new NyalaException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot change data type of view column \"%s\" from %s to %s"
+                                .formatted(oldColumn.name(), oldColumn.type(), newColumn.type()));
+            }
+        }
+    }
+
+    private static Relation copyRelation(Relation relation, int schemaId, String name, int ownerId) {
+        return relation instanceof ViewMetadata view
+                ? new ViewMetadata(view.getId(), schemaId, name, ownerId, view.getDefinition())
+                : ((TableState) relation).withIdentity(schemaId, name, ownerId);
+    }
+
+    private static NyalaException createDropError(String objectDescription, Relation dependent) {
+        return new NyalaException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop " + objectDescription + " because other objects depend on it, such as "
+                                + describeRelation(dependent))
+                .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
+    }
+
+    private static String describeRelation(Relation relation) {
+        return (relation instanceof ViewMetadata ? "view " : "table ") + relation.getName();
+    }
+}

@@ -1,0 +1,60 @@
+package io.nyala.metadata.state;
+
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.vector.DataType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The columns of a table and their statistics. A table keeps it encoded, and decodes it when it is queried. */
+record TableDefinition(
+        List<Column> columns,
+        List<Integer> partitionColumnIds,
+        int nextColumnId,
+        Map<Integer, ColumnStatistics> statistics) {
+    static TableDefinition decode(Blob blob) {
+        BinaryReader reader = new BinaryReader(blob.getContent());
+        return new TableDefinition(
+                reader.readColumns(),
+                reader.readInts(),
+                reader.readInt(),
+                reader.readMap(reader::readInt, reader::readColumnStatistics));
+    }
+
+    Blob encode() {
+        return new Blob(new BinaryWriter()
+                .writeFields(columns, partitionColumnIds, nextColumnId, statistics)
+                .toBytes());
+    }
+
+    List<Column> getPartitionKey() {
+        return partitionColumnIds.stream()
+                .flatMap(columnId -> columns.stream().filter(column -> column.id() == columnId))
+                .toList();
+    }
+
+    /** Keeps the statistics of the columns whose type is unchanged. */
+    TableDefinition withColumns(List<Column> newColumns) {
+        Map<Integer, ColumnStatistics> newStatistics = new HashMap<>(statistics);
+        Map<Integer, DataType> newTypes = newColumns.stream().collect(Collectors.toMap(Column::id, Column::type));
+        columns.stream()
+                .filter(column -> !column.type().equals(newTypes.get(column.id())))
+                .forEach(column -> newStatistics.remove(column.id()));
+        return new TableDefinition(
+                newColumns,
+                partitionColumnIds,
+                Math.max(nextColumnId, newColumns.getLast().id() + 1),
+                newStatistics);
+    }
+
+    TableDefinition withStatistics(Map<Integer, ColumnStatistics> changedStatistics) {
+        Map<Integer, ColumnStatistics> newStatistics = new HashMap<>(statistics);
+        newStatistics.putAll(changedStatistics);
+        return new TableDefinition(columns, partitionColumnIds, nextColumnId, newStatistics);
+    }
+}

@@ -1,0 +1,202 @@
+package io.nyala.metadata.state;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.TableStatistics;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.manifest.FileSelector;
+import io.nyala.metadata.manifest.ManifestList;
+import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.vector.DataType;
+import java.lang.ref.SoftReference;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A table as references to blobs. Decoded forms are soft references, so that unqueried tables take little heap. */
+final class TableState implements TableMetadata {
+    private final int id;
+    private final int schemaId;
+    private final String name;
+    private final int ownerId;
+    final Blob definitionBlob;
+    final List<Blob> mappingBlobs;
+    final ManifestList manifestList;
+    private volatile @Nullable SoftReference<Decoded> decodedReference;
+
+    private static final class Decoded {
+        final TableDefinition definition;
+        final List<Column> partitionKey;
+        final Map<Integer, ColumnMapping> mappings = new ConcurrentHashMap<>();
+        volatile @Nullable List<Manifest> manifests;
+
+        Decoded(TableDefinition definition) {
+            this.definition = definition;
+            this.partitionKey = definition.getPartitionKey();
+        }
+    }
+
+    TableState(
+            int id,
+            int schemaId,
+            String name,
+            int ownerId,
+            Blob definitionBlob,
+            List<Blob> mappingBlobs,
+            ManifestList manifestList) {
+        this.id = id;
+        this.schemaId = schemaId;
+        this.name = name;
+        this.ownerId = ownerId;
+        this.definitionBlob = definitionBlob;
+        this.mappingBlobs = mappingBlobs;
+        this.manifestList = manifestList;
+    }
+
+    @Override
+    public int getId() {
+        return id;
+    }
+
+    @Override
+    public int getSchemaId() {
+        return schemaId;
+    }
+
+    @Override
+    public String getName() {
+        return name;
+    }
+
+    @Override
+    public int getOwnerId() {
+        return ownerId;
+    }
+
+    @Override
+    public List<Column> getColumns() {
+        return getDecoded().definition.columns();
+    }
+
+    @Override
+    public List<Column> getPartitionKey() {
+        return getDecoded().partitionKey;
+    }
+
+    @Override
+    public int getNextColumnId() {
+        return getDecoded().definition.nextColumnId();
+    }
+
+    @Override
+    public TableStatistics getStatistics() {
+        return new TableStatistics(
+                manifestList.rowCount(),
+                manifestList.sizeBytes(),
+                manifestList.fileCount(),
+                getDecoded().definition.statistics());
+    }
+
+    @Override
+    public ColumnMapping getColumnMapping(int columnMappingId) {
+        return getDecoded()
+                .mappings
+                .computeIfAbsent(
+                        columnMappingId,
+                        index -> new BinaryReader(mappingBlobs.get(index).getContent()).readColumnMapping());
+    }
+
+    @Override
+    public List<Manifest> getManifests() {
+        Decoded decoded = findDecoded();
+        List<Manifest> manifests = decoded == null ? null : decoded.manifests;
+        if (manifests == null) {
+            List<DataType> keyTypes = (decoded == null ? readDefinition().getPartitionKey() : decoded.partitionKey)
+                    .stream().map(Column::type).toList();
+            manifests = manifestList.blobs().stream()
+                    .<Manifest>map(blob -> new PackedManifest(blob, keyTypes))
+                    .toList();
+            if (decoded != null) {
+                decoded.manifests = manifests;
+            }
+        }
+        return manifests;
+    }
+
+    @Override
+    public List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId) {
+        return selectFiles(createSelector(valuesByColumnId));
+    }
+
+    @Override
+    public List<DataFile> findPartitionFiles(Collection<List<Object>> partitions) {
+        return selectFiles(FileSelector.ofPartitions(partitions));
+    }
+
+    List<DataFile> selectFiles(FileSelector selector) {
+        List<DataFile> files = new ArrayList<>();
+        for (Blob blob : manifestList.blobs()) {
+            PackedManifest manifest = new PackedManifest(blob);
+            for (int index : selector.selectFiles(manifest)) {
+                files.add(manifest.getFile(index));
+            }
+        }
+        return files;
+    }
+
+    FileSelector createSelector(Map<Integer, Object> valuesByColumnId) {
+        List<Integer> keyColumnIds = readDefinition().partitionColumnIds();
+        Map<Integer, Object> valuesByKeyIndex = new HashMap<>();
+        valuesByColumnId.forEach((columnId, value) -> {
+            if (!keyColumnIds.contains(columnId)) {
+                throw new NyalaException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "column %d is not a partition key of table \"%s\"".formatted(columnId, name));
+            }
+            valuesByKeyIndex.put(keyColumnIds.indexOf(columnId), value);
+        });
+        return FileSelector.ofKeyValues(valuesByKeyIndex);
+    }
+
+    /** Decodes the definition without caching it, since applying a change says nothing about later queries. */
+    TableDefinition readDefinition() {
+        Decoded decoded = findDecoded();
+        return decoded == null ? TableDefinition.decode(definitionBlob) : decoded.definition;
+    }
+
+    TableState withIdentity(int newSchemaId, String newName, int newOwnerId) {
+        return new TableState(id, newSchemaId, newName, newOwnerId, definitionBlob, mappingBlobs, manifestList);
+    }
+
+    TableState withDefinition(TableDefinition definition) {
+        return new TableState(id, schemaId, name, ownerId, definition.encode(), mappingBlobs, manifestList);
+    }
+
+    TableState withFiles(List<Blob> newMappingBlobs, ManifestList newManifestList) {
+        return new TableState(id, schemaId, name, ownerId, definitionBlob, newMappingBlobs, newManifestList);
+    }
+
+    private @Nullable Decoded findDecoded() {
+        SoftReference<Decoded> reference = decodedReference;
+        return reference == null ? null : reference.get();
+    }
+
+    private Decoded getDecoded() {
+        Decoded decoded = findDecoded();
+        if (decoded == null) {
+            decoded = new Decoded(TableDefinition.decode(definitionBlob));
+            decodedReference = new SoftReference<>(decoded);
+        }
+        return decoded;
+    }
+}
