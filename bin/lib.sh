@@ -1,0 +1,51 @@
+# shellcheck shell=bash
+# Shared by the scripts in bin, which set nyala_home first.
+
+fail() {
+  echo "error: $*" >&2
+  exit 1
+}
+
+is_jdk_25() {
+  [[ -x $1/bin/java ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"
+}
+
+# Exports JAVA_HOME as a JDK 25. In a checkout on a machine that has none, it installs one from conda-forge.
+find_jdk() {
+  local candidate path_java
+  path_java=$(command -v java || true)
+  path_java=${path_java:+$(readlink -f "$path_java")}
+  local installed_jdk=${nyala_home:?}/.build/jdk/lib/jvm
+  for candidate in "${JAVA_HOME:-}" "${path_java%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    "${HOME:-}"/.sdkman/candidates/java/* /Library/Java/JavaVirtualMachines/*/Contents/Home "$installed_jdk"; do
+    if is_jdk_25 "$candidate"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  if [[ -f $nyala_home/pom.xml ]] && command -v micromamba >/dev/null; then
+    echo "Installing JDK 25 into $nyala_home/.build/jdk" >&2
+    micromamba create --quiet --yes --prefix "$nyala_home/.build/jdk" --channel conda-forge openjdk=25 >&2
+    export JAVA_HOME=$installed_jdk
+    return
+  fi
+  fail "Nyala needs JDK 25. Install it, or set JAVA_HOME to it."
+}
+
+# Installs the Debian packages among the arguments that are missing.
+install_debian_packages() {
+  local package missing=() as_root=()
+  command -v apt-get >/dev/null || fail "install the equivalents of these Debian packages: $*"
+  for package in "$@"; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+  done
+  ((${#missing[@]} > 0)) || return 0
+  ((EUID == 0)) || as_root=(sudo)
+  echo "Installing ${missing[*]}" >&2
+  "${as_root[@]}" apt-get update -qq >&2
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes --no-install-recommends "${missing[@]}" >&2
+}
+
+require_maven() {
+  command -v mvn >/dev/null || install_debian_packages maven
+}

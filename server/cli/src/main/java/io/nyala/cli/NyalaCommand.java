@@ -1,0 +1,54 @@
+package io.nyala.cli;
+
+import io.nyala.cli.cluster.ClusterCommand;
+import io.nyala.common.NyalaException;
+import io.nyala.daemon.config.NodeRole;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.util.Optional;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The nyala command. */
+@Command(
+        name = "nyala",
+        description = "A distributed SQL engine for interactive analysis.",
+        mixinStandardHelpOptions = true,
+        version = "nyala 0.1.0",
+        scope = CommandLine.ScopeType.INHERIT,
+        subcommands = {ClusterCommand.class})
+public final class NyalaCommand {
+    private NyalaCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        CommandLine commandLine = new CommandLine(new NyalaCommand());
+        for (NodeRole role : NodeRole.values()) {
+            commandLine.addSubcommand(DaemonCommand.createSpec(role));
+        }
+        return commandLine
+                .setExpandAtFiles(false)
+                .setUsageHelpAutoWidth(true)
+                .setExecutionExceptionHandler((error, failedCommand, _) -> reportError(error, failedCommand.getErr()));
+    }
+
+    /** Prints one line for a mistake of the user or a failure of the environment, and a stack trace only for a bug. */
+    private static int reportError(Exception error, PrintWriter output) throws Exception {
+        switch (error) {
+            case NyalaException exception -> {
+                output.println("error: " + exception.getMessage());
+                Optional.ofNullable(exception.getHint()).ifPresent(hint -> output.println("hint: " + hint));
+            }
+            case SQLException exception -> output.println("error: " + exception.getMessage());
+            case IOException exception -> output.println("error: " + exception);
+            case UncheckedIOException exception -> output.println("error: " + exception.getCause());
+            default -> throw error;
+        }
+        return 1;
+    }
+}

@@ -1,0 +1,165 @@
+package io.nyala.cli.cluster;
+
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.ValueParsers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that manage a local cluster. */
+@Command(name = "cluster", description = "Manages a cluster of processes on this machine.")
+public final class ClusterCommand {
+    private static final String DIRECTORY_HELP = "The cluster's directory.";
+    private static final long MIN_HEAP_BYTES = 64 << 20;
+
+    @Command(
+            name = "start",
+            description =
+                    "Starts one process per node in the background, and returns when all serve. Run again, it restarts the stopped nodes.")
+    void startCluster(
+            @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = DIRECTORY_HELP) Path root,
+            @Option(
+                            names = "--workers",
+                            paramLabel = "COUNT",
+                            description = "The number of workers. Default: 4. A higher number later adds workers.")
+                    @Nullable
+                    Integer workerCount,
+            @Option(names = "--catalog-replicas", paramLabel = "COUNT", description = "1 or 3. Default: 3.") @Nullable
+                    Integer replicaCount,
+            @Option(
+                            names = "--base-port",
+                            paramLabel = "PORT",
+                            description =
+                                    "The first of three ports per node, and the first worker's SQL port. Default: the first free range from 5440.")
+                    @Nullable
+                    Integer basePort,
+            @Option(
+                            names = "--heap",
+                            paramLabel = "SIZE",
+                            description =
+                                    "The Java heap of each worker, such as 512m or 4g. Default: a share of the machine.")
+                    @Nullable
+                    String heapSize,
+            @Option(
+                            names = "--set",
+                            paramLabel = "KEY=VALUE",
+                            description = "A daemon setting for every node that starts from now on.")
+                    @Nullable
+                    Map<String, String> settings)
+            throws IOException, InterruptedException {
+        ClusterDirectory directory = new ClusterDirectory(root);
+        ClusterOptions options = new ClusterOptions(
+                workerCount,
+                replicaCount,
+                basePort,
+                heapSize == null ? null : parseHeapSize(heapSize),
+                settings == null ? Map.of() : settings);
+        ClusterSpec spec = new ClusterLauncher(directory).startCluster(options);
+        List<NodeSpec> workers = spec.getNodes(NodeRole.WORKER);
+        System.out.printf(
+                "The cluster in %s is serving with %d worker%s.%n",
+                directory.getRoot(), workers.size(), workers.size() == 1 ? "" : "s");
+        printUsage(directory, workers.getFirst());
+    }
+
+    @Command(
+            name = "start-node",
+            description = "Starts one stopped node, also after its data directory was deleted or replaced.")
+    void startNode(
+            @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = DIRECTORY_HELP) Path root,
+            @Parameters(paramLabel = "NAME", description = "The node's name.") String name)
+            throws IOException, InterruptedException {
+        new ClusterLauncher(new ClusterDirectory(root)).startNodes(List.of(name));
+        System.out.println("Node " + name + " is running.");
+    }
+
+    @Command(name = "status", description = "Lists the nodes, whether or not they run.")
+    void printStatus(
+            @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = DIRECTORY_HELP) Path root,
+            @Option(
+                            names = "--json",
+                            description = "Prints JSON, with directories and the administrator's credentials.")
+                    boolean json)
+            throws IOException {
+        ClusterDirectory directory = new ClusterDirectory(root);
+        List<Map<String, @Nullable Object>> nodes = new ArrayList<>();
+        for (NodeSpec node : directory.readSpec().nodes()) {
+            nodes.add(describeNode(directory, node));
+        }
+        if (json) {
+            System.out.println(
+                    ClusterDirectory.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", nodes)));
+            return;
+        }
+        String format = "%-12s %-8s %-8s %-8s %-9s %s%n";
+        System.out.printf(format, "NAME", "ROLE", "STATE", "PID", "SQL PORT", "WEB PAGE");
+        for (Map<String, @Nullable Object> node : nodes) {
+            System.out.printf(
+                    format,
+                    node.get("name"),
+                    node.get("role"),
+                    node.get("pid") == null ? "stopped" : "running",
+                    Objects.toString(node.get("pid"), "-"),
+                    Objects.toString(node.get("sql_port"), "-"),
+                    node.get("http_url"));
+        }
+    }
+
+    @Command(name = "stop", description = "Stops every node, including paused ones. The data stays.")
+    void stopCluster(
+            @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = DIRECTORY_HELP) Path root)
+            throws IOException, InterruptedException {
+        int stoppedCount = new ClusterLauncher(new ClusterDirectory(root)).stopCluster();
+        System.out.println(stoppedCount == 0 ? "No node was running." : "Stopped " + stoppedCount + " nodes.");
+    }
+
+    /** Prints how to connect to worker and how to stop the cluster. */
+    public static void printUsage(ClusterDirectory directory, NodeSpec worker) throws IOException {
+        String command = System.getProperty("nyala.command", "nyala");
+        String url = directory.getSqlUrl(worker);
+        System.out.printf("  Connect:  psql %s%n", url);
+        System.out.printf("       or:  %s sql --url %s%n", command, url);
+        System.out.printf("  Web page: %s%n", directory.getHttpUrl(worker));
+        System.out.printf("  Stop:     %s cluster stop --dir %s%n", command, directory.getRoot());
+    }
+
+    private static Map<String, @Nullable Object> describeNode(ClusterDirectory directory, NodeSpec node)
+            throws IOException {
+        Optional<ProcessHandle> process = new NodeProcess(directory, node).findProcess();
+        boolean worker = node.role() == NodeRole.WORKER;
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("name", node.name());
+        fields.put("role", node.role().getLabel());
+        fields.put("pid", process.map(ProcessHandle::pid).orElse(null));
+        fields.put("running", process.isPresent());
+        fields.put("data_directory", directory.getDataDirectory(node).toString());
+        fields.put("sql_port", worker ? node.getSqlPort() : null);
+        fields.put("sql_url", worker ? directory.getSqlUrl(node) : null);
+        fields.put("http_url", directory.getHttpUrl(node));
+        fields.put(
+                "import_directory", worker ? directory.getImportDirectory(node).toString() : null);
+        fields.put("log_file", directory.getLogFile(node).toString());
+        return fields;
+    }
+
+    private static long parseHeapSize(String text) {
+        try {
+            long heapBytes = ValueParsers.parseSize(text);
+            if (heapBytes < MIN_HEAP_BYTES) {
+                throw new IllegalArgumentException("expected at least 64m");
+            }
+            return heapBytes;
+        } catch (IllegalArgumentException e) {
+            throw ClusterSpec.createError("invalid value \"" + text + "\" for --heap: " + e.getMessage());
+        }
+    }
+}

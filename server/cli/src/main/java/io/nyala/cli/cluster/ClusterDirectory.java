@@ -1,0 +1,146 @@
+package io.nyala.cli.cluster;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The files of a local cluster. Only the directories under data hold a node's state, so those can be replaced. */
+public final class ClusterDirectory {
+    public static final String HOST = "127.0.0.1";
+    public static final String ADMIN_NAME = "admin";
+    public static final String DATABASE_NAME = "nyala";
+    static final JsonMapper JSON = new JsonMapper();
+
+    private final Path root;
+
+    public ClusterDirectory(Path root) {
+        this.root = root.toAbsolutePath().normalize();
+    }
+
+    public Path getRoot() {
+        return root;
+    }
+
+    public boolean hasCluster() {
+        return Files.exists(getSpecFile());
+    }
+
+    public ClusterSpec readSpec() throws IOException {
+        if (!hasCluster()) {
+            throw ClusterSpec.createError("there is no cluster in " + root)
+                    .withHint("Create one with \"nyala cluster start --dir " + root + "\".");
+        }
+        try {
+            ClusterSpec spec = JSON.readValue(Files.readString(getSpecFile()), ClusterSpec.class);
+            if (spec.formatVersion() != ClusterSpec.FORMAT_VERSION) {
+                throw ClusterSpec.createError("%s has format version %d, and this release reads version %d"
+                        .formatted(getSpecFile(), spec.formatVersion(), ClusterSpec.FORMAT_VERSION));
+            }
+            return spec;
+        } catch (JacksonException e) {
+            throw ClusterSpec.createError(getSpecFile() + " is damaged: " + e.getOriginalMessage());
+        }
+    }
+
+    public Path getDataDirectory(NodeSpec node) {
+        return root.resolve("data").resolve(node.name());
+    }
+
+    public Path getImportDirectory(NodeSpec node) {
+        return root.resolve("import").resolve(node.name());
+    }
+
+    public Path getLogFile(NodeSpec node) {
+        return root.resolve("logs").resolve(node.name() + ".log");
+    }
+
+    public Path getSecretFile() {
+        return root.resolve("secret");
+    }
+
+    public String readAdminPassword() throws IOException {
+        return Files.readString(getAdminPasswordFile()).strip();
+    }
+
+    /** Returns a libpq URI with the administrator's credentials. */
+    public String getSqlUrl(NodeSpec worker) throws IOException {
+        return "postgresql://%s:%s@%s:%d/%s"
+                .formatted(ADMIN_NAME, readAdminPassword(), HOST, worker.getSqlPort(), DATABASE_NAME);
+    }
+
+    public String getHttpUrl(NodeSpec node) {
+        return "http://" + HOST + ":" + node.getHttpPort();
+    }
+
+    Path getRunFile(NodeSpec node, String extension) {
+        return root.resolve("run").resolve(node.name() + "." + extension);
+    }
+
+    /** Saves spec, after creating the directories, the cluster secret and the administrator's password. */
+    void writeSpec(ClusterSpec spec) throws IOException {
+        Files.createDirectories(root.resolve("logs"));
+        Files.createDirectories(root.resolve("run"));
+        for (NodeSpec worker : spec.getNodes(NodeRole.WORKER)) {
+            Files.createDirectories(getImportDirectory(worker));
+        }
+        for (Path file : List.of(getSecretFile(), getAdminPasswordFile())) {
+            if (!Files.exists(file)) {
+                SecretFiles.writeRandomSecret(file);
+            }
+        }
+        DurableFiles.replaceFile(
+                getSpecFile(), JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(spec));
+    }
+
+    /** Writes the configuration file of node, and returns its path. */
+    Path writeNodeConfig(ClusterSpec spec, NodeSpec node) throws IOException {
+        Map<Setting<?>, Object> values = new LinkedHashMap<>();
+        values.put(Setting.NAME, node.name());
+        values.put(Setting.PORT, node.getPeerPort());
+        values.put(Setting.HTTP_PORT, node.getHttpPort());
+        values.put(Setting.SQL_PORT, node.getSqlPort());
+        values.put(Setting.RACK, node.rack());
+        values.put(Setting.DATA_DIRECTORY, getDataDirectory(node));
+        values.put(Setting.IMPORT_DIRECTORY, getImportDirectory(node));
+        values.put(Setting.SECRET_FILE, getSecretFile());
+        values.put(Setting.HEALTH_ADDRESS, formatAddresses(spec, NodeRole.HEALTH));
+        values.put(Setting.CATALOG_ADDRESSES, formatAddresses(spec, NodeRole.CATALOG));
+        values.put(Setting.BOOTSTRAP, !spec.bootstrapped());
+        values.put(Setting.ADMIN_PASSWORD_FILE, getAdminPasswordFile());
+        Map<String, Object> lines = new LinkedHashMap<>();
+        values.forEach((setting, value) -> {
+            if (setting.roles().contains(node.role())) {
+                lines.put(setting.key(), value);
+            }
+        });
+        lines.putAll(spec.settings());
+        StringBuilder text =
+                new StringBuilder("# Written at each start of this node. Change it with nyala cluster start --set.\n");
+        lines.forEach(
+                (key, value) -> text.append(key).append(" = ").append(value).append('\n'));
+        return Files.writeString(getRunFile(node, "conf"), text);
+    }
+
+    private static String formatAddresses(ClusterSpec spec, NodeRole role) {
+        return spec.getNodes(role).stream()
+                .map(node -> HOST + ":" + node.getPeerPort())
+                .collect(Collectors.joining(","));
+    }
+
+    private Path getSpecFile() {
+        return root.resolve("cluster.json");
+    }
+
+    private Path getAdminPasswordFile() {
+        return root.resolve("admin-password");
+    }
+}

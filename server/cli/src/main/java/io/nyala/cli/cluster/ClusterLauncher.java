@@ -1,0 +1,206 @@
+package io.nyala.cli.cluster;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Settings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/** Starts and stops a cluster of one process per node on this machine. */
+public final class ClusterLauncher {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(2);
+    /** Counted from the last progress of any node, so that it suits any number of nodes. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
+
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterDirectory directory;
+
+    @FunctionalInterface
+    private interface Condition {
+        boolean isMet() throws IOException;
+    }
+
+    public ClusterLauncher(ClusterDirectory directory) {
+        this.directory = directory;
+    }
+
+    /** Creates the cluster or applies options to it, starts the stopped nodes, and returns when all nodes serve. */
+    public ClusterSpec startCluster(ClusterOptions options) throws IOException, InterruptedException {
+        Settings.load(NodeRole.WORKER, null, options.settings());
+        try (FileChannel _ = lockDirectory()) {
+            ClusterSpec spec =
+                    directory.hasCluster() ? directory.readSpec().applyOptions(options) : ClusterSpec.create(options);
+            directory.writeSpec(spec);
+            Map<NodeSpec, Process> processes = startProcesses(spec, spec.nodes());
+            try {
+                int workerCount = spec.getNodes(NodeRole.WORKER).size();
+                awaitNodes(spec.nodes(), processes, health -> isServing(health) && isConnected(health, workerCount));
+            } catch (NyalaException e) {
+                processes.values().forEach(Process::destroyForcibly);
+                throw e;
+            }
+            directory.writeSpec(spec.markBootstrapped());
+            return directory.readSpec();
+        }
+    }
+
+    /**
+     * Starts the stopped ones of the named nodes. It returns when each worker serves; a catalog replica only has to run,
+     * because it may need replicas that are still stopped.
+     */
+    public void startNodes(List<String> names) throws IOException, InterruptedException {
+        ClusterSpec spec = directory.readSpec();
+        List<NodeSpec> nodes = names.stream().map(spec::getNode).toList();
+        Map<NodeSpec, Process> processes = startProcesses(spec, nodes);
+        awaitNodes(
+                nodes,
+                processes,
+                health -> isServing(health)
+                        || (health.path("role").asString().equals(NodeRole.CATALOG.getLabel())
+                                && health.has("available_workers")));
+    }
+
+    /** Stops all nodes, the workers first, and returns how many were running. */
+    public int stopCluster() throws IOException, InterruptedException {
+        ClusterSpec spec = directory.readSpec();
+        int runningCount = findProcesses(spec.nodes()).size();
+        NodeProcess.sendSignal("CONT", findProcesses(spec.nodes()));
+        stopNodes(spec.getNodes(NodeRole.WORKER));
+        stopNodes(spec.nodes());
+        return runningCount;
+    }
+
+    /** Sends SIGTERM, and SIGKILL to the nodes that have not ended within 10 s. */
+    public void stopNodes(List<NodeSpec> nodes) throws IOException, InterruptedException {
+        findProcesses(nodes).forEach(ProcessHandle::destroy);
+        if (!waitUntil(STOP_TIMEOUT, () -> findProcesses(nodes).isEmpty())) {
+            killNodes(nodes);
+        }
+    }
+
+    public void killNodes(List<NodeSpec> nodes) throws IOException, InterruptedException {
+        findProcesses(nodes).forEach(ProcessHandle::destroyForcibly);
+        if (!waitUntil(PROGRESS_TIMEOUT, () -> findProcesses(nodes).isEmpty())) {
+            throw new NyalaException(SqlState.SYSTEM_ERROR, "processes " + findProcesses(nodes) + " survived SIGKILL");
+        }
+    }
+
+    /** Returns the processes of the nodes that run or are paused. */
+    public List<ProcessHandle> findProcesses(List<NodeSpec> nodes) throws IOException {
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (NodeSpec node : nodes) {
+            new NodeProcess(directory, node).findProcess().ifPresent(processes::add);
+        }
+        return processes;
+    }
+
+    /** Returns the body of the node's answer, whatever its status. */
+    public String fetchPage(NodeSpec node, String path) throws IOException {
+        HttpURLConnection connection = (HttpURLConnection)
+                URI.create(directory.getHttpUrl(node) + path).toURL().openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout((int) HTTP_TIMEOUT.toMillis());
+        connection.setReadTimeout((int) HTTP_TIMEOUT.toMillis());
+        try (InputStream body =
+                connection.getResponseCode() < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    private FileChannel lockDirectory() throws IOException {
+        Files.createDirectories(directory.getRoot());
+        FileChannel lockFile = FileChannel.open(
+                directory.getRoot().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lockFile.lock();
+        return lockFile;
+    }
+
+    private Map<NodeSpec, Process> startProcesses(ClusterSpec spec, List<NodeSpec> nodes)
+            throws IOException, InterruptedException {
+        JvmSizing sizing = JvmSizing.forThisMachine();
+        Map<NodeSpec, Process> processes = new LinkedHashMap<>();
+        for (NodeSpec node : nodes.stream()
+                .sorted(Comparator.comparing(NodeSpec::role).reversed())
+                .toList()) {
+            NodeProcess process = new NodeProcess(directory, node);
+            if (process.findProcess().isEmpty()) {
+                if (!waitUntil(PORT_RELEASE_TIMEOUT, process::hasFreePorts)) {
+                    throw ClusterSpec.createError("another process uses one of ports %d to %d, which belong to node %s"
+                            .formatted(node.firstPort(), node.getHttpPort(), node.name()));
+                }
+                processes.put(node, process.startProcess(spec, sizing));
+            }
+        }
+        return processes;
+    }
+
+    private void awaitNodes(List<NodeSpec> nodes, Map<NodeSpec, Process> processes, Predicate<JsonNode> readiness)
+            throws IOException, InterruptedException {
+        for (NodeSpec node : nodes) {
+            boolean ready = waitUntil(PROGRESS_TIMEOUT, () -> {
+                for (Map.Entry<NodeSpec, Process> entry : processes.entrySet()) {
+                    if (!entry.getValue().isAlive()) {
+                        throw new NodeProcess(directory, entry.getKey())
+                                .createStartError(
+                                        "exited with status " + entry.getValue().exitValue());
+                    }
+                }
+                return findHealth(node).filter(readiness).isPresent();
+            });
+            if (!ready) {
+                throw new NodeProcess(directory, node)
+                        .createStartError("was not ready within %d s; its /health page says %s"
+                                .formatted(
+                                        PROGRESS_TIMEOUT.toSeconds(),
+                                        findHealth(node).map(JsonNode::toString).orElse("nothing")));
+            }
+        }
+    }
+
+    private Optional<JsonNode> findHealth(NodeSpec node) {
+        try {
+            return Optional.of(ClusterDirectory.JSON.readTree(fetchPage(node, "/health")));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static boolean isServing(JsonNode health) {
+        return health.path("status").asString().equals("serving");
+    }
+
+    private static boolean isConnected(JsonNode health, int workerCount) {
+        return health.path("available_workers").asInt(0) >= workerCount
+                && health.path("catalog_service_reachable").asBoolean(true);
+    }
+
+    private static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (!condition.isMet()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,65 @@
+package io.nyala.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.nyala.daemon.config.NodeRole;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/**
+ * Divides one machine among the JVMs of a local cluster. With default options each would size its heap and its thread
+ * pools for the whole machine, and 250 of them would exceed its memory and its thread limit.
+ *
+ * @param processorCount the processors that the launcher may use, which the nodes inherit, for example from taskset
+ */
+record JvmSizing(int processorCount, long memoryBytes) {
+    private static final long MIB = 1 << 20;
+    /** A JVM's memory outside the heap: code, class metadata, thread stacks and buffers. */
+    private static final long NON_HEAP_BYTES = 110 * MIB;
+    /** The rest of the memory is left to the page cache. */
+    private static final double MEMORY_FRACTION = 0.7;
+
+    private static final long MIN_HEAP_BYTES = 192 * MIB;
+    /** The largest heap with compressed references, which the AOT cache assumes. */
+    private static final long MAX_HEAP_BYTES = 30L << 30;
+
+    static JvmSizing forThisMachine() {
+        return new JvmSizing(
+                Runtime.getRuntime().availableProcessors(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    }
+
+    List<String> createOptions(ClusterSpec cluster, NodeRole role) {
+        int workerCount = cluster.getNodes(NodeRole.WORKER).size();
+        long catalogHeapBytes = Math.clamp(memoryBytes / 32, 256 * MIB, 4096 * MIB);
+        long heapBytes = switch (role) {
+            case HEALTH -> 256 * MIB;
+            case CATALOG -> catalogHeapBytes;
+            case WORKER ->
+                cluster.heapBytes() > 0
+                        ? cluster.heapBytes()
+                        : Math.clamp(
+                                (long) (memoryBytes * MEMORY_FRACTION) / workerCount - NON_HEAP_BYTES,
+                                MIN_HEAP_BYTES,
+                                MAX_HEAP_BYTES);
+        };
+        int nodeProcessorCount = switch (role) {
+            case HEALTH -> 1;
+            case CATALOG -> Math.min(processorCount, 4);
+            case WORKER -> Math.ceilDiv(processorCount, workerCount);
+        };
+        return List.of(
+                "-XX:ActiveProcessorCount=" + nodeProcessorCount,
+                nodeProcessorCount > 1 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+                "-Xmx" + heapBytes / MIB + "m",
+                // Pages are touched only when used. A large start spares a busy node the full collections of heap
+                // growth.
+                "-Xms"
+                        + (role == NodeRole.WORKER && nodeProcessorCount > 1
+                                        ? heapBytes / 4
+                                        : Math.min(heapBytes, 64 * MIB))
+                                / MIB
+                        + "m",
+                "-XX:MaxDirectMemorySize=" + Math.max(heapBytes / 2, 256 * MIB) / MIB + "m",
+                "-XX:ReservedCodeCacheSize=" + (heapBytes < 1024 * MIB ? 96 : 240) + "m");
+    }
+}

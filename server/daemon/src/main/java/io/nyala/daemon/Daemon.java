@@ -1,0 +1,94 @@
+package io.nyala.daemon;
+
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.http.HttpResponse;
+import io.nyala.daemon.http.Json;
+import io.nyala.rpc.TlsConfig;
+import io.nyala.rpc.TransportConfig;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: the modules of its role, and the HTTP endpoints that all roles have. */
+public final class Daemon implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Daemon.class);
+
+    private final NodeContext context;
+    private volatile @Nullable Node node;
+    private volatile boolean draining;
+
+    /** Opens the node's port for peers and its HTTP port. */
+    public Daemon(Settings settings) {
+        context = new NodeContext(settings);
+        context.httpServer.addRoute("GET", "/health", _ -> reportHealth());
+        context.httpServer.addRoute("GET", "/metrics", _ -> reportMetrics());
+        TransportConfig transportConfig = context.network.transport();
+        TlsConfig tls = transportConfig.tls();
+        context.httpServer.start(
+                context.transport.getDataGroup(),
+                transportConfig.bindHost(),
+                context.network.httpPort(),
+                tls == null ? null : tls.createServerContext());
+    }
+
+    /** Starts the modules. A new worker waits here until it has its first metadata. */
+    public void start() {
+        NodeRole role = context.settings.getRole();
+        node = switch (role) {
+            case WORKER -> new WorkerNode(context);
+            case HEALTH -> new HealthNode(context);
+            case CATALOG -> new CatalogNode(context);
+        };
+        LOG.info(
+                "Started {} {} at {}, with HTTP on port {}",
+                role.getLabel(),
+                context.transport.getLocalIdentity(),
+                context.transport.getLocalAddress(),
+                context.network.httpPort());
+    }
+
+    /** Lets running work finish, then stops the modules. */
+    @Override
+    public void close() {
+        draining = true;
+        Node startedNode = node;
+        if (startedNode != null) {
+            LOG.info("Draining");
+            startedNode.drainWork();
+        }
+        context.close();
+        LOG.info("Stopped");
+    }
+
+    private HttpResponse reportHealth() {
+        Node startedNode = node;
+        String status = draining ? "draining" : startedNode != null && startedNode.isServing() ? "serving" : "starting";
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("status", status);
+        fields.put("name", context.transport.getLocalIdentity().name());
+        fields.put("role", context.settings.getRole().getLabel());
+        fields.put("incarnation", context.transport.getLocalIdentity().incarnation());
+        if (startedNode != null) {
+            fields.put(
+                    "available_workers",
+                    startedNode.getView().getAvailableWorkers().size());
+            startedNode.addHealthFields(fields);
+        }
+        return HttpResponse.create(
+                status.equals("serving") ? 200 : 503, "application/json", Json.format(fields) + "\n");
+    }
+
+    private HttpResponse reportMetrics() {
+        Metrics metrics = new Metrics();
+        metrics.addProcessFigures(context.transport);
+        Node startedNode = node;
+        if (startedNode != null) {
+            metrics.addWorkerCounts(startedNode.getView());
+            startedNode.addMetrics(metrics);
+        }
+        return metrics.createResponse();
+    }
+}

@@ -1,0 +1,64 @@
+package io.nyala.daemon;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.Settings;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Runs a Daemon as this process, until SIGTERM or SIGINT. */
+public final class DaemonMain {
+    private DaemonMain() {}
+
+    /** The launcher's entry point, which loads no command-line parser. The arguments are a role and a file of settings. */
+    public static void main(String[] arguments) throws InterruptedException {
+        runDaemon(NodeRole.fromLabel(arguments[0]), Path.of(arguments[1]), Map.of());
+    }
+
+    /** Never returns. The process exits with status 1 if the node cannot start. */
+    public static void runDaemon(NodeRole role, @Nullable Path configFile, Map<String, String> flags)
+            throws InterruptedException {
+        try {
+            Settings settings = Settings.load(role, configFile, flags);
+            configureLogging(settings.getValue(Setting.LOG_LEVEL));
+            settings.findValue(Setting.PARENT_PID).ifPresent(DaemonMain::haltAfterProcess);
+            Daemon daemon = new Daemon(settings);
+            Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "shutdown"));
+            daemon.start();
+        } catch (RuntimeException | Error e) {
+            NyalaException error = NyalaException.from(e);
+            if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+                LoggerFactory.getLogger(DaemonMain.class).error("Cannot start", e);
+            }
+            System.err.println(
+                    "error: " + error.getMessage() + (error.getHint() == null ? "" : "\nhint: " + error.getHint()));
+            Runtime.getRuntime().halt(1);
+        }
+        new CountDownLatch(1).await();
+    }
+
+    /** Must run before the first logger is created. Properties given to the JVM take precedence. */
+    private static void configureLogging(String level) {
+        Map.of(
+                        "defaultLogLevel", level.equals("error") ? level : "warn",
+                        "log.io.nyala", level,
+                        "showDateTime", "true",
+                        "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+                        "showShortLogName", "true",
+                        "showThreadName", "false")
+                .forEach((key, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + key, value));
+    }
+
+    private static void haltAfterProcess(int pid) {
+        ProcessHandle.of(pid)
+                .map(ProcessHandle::onExit)
+                .orElse(CompletableFuture.completedFuture(null))
+                .thenRun(() -> Runtime.getRuntime().halt(1));
+    }
+}

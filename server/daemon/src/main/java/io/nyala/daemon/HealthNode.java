@@ -1,0 +1,37 @@
+package io.nyala.daemon;
+
+import io.nyala.daemon.config.Setting;
+import io.nyala.health.FailureDetectorConfig;
+import io.nyala.health.HealthServer;
+import io.nyala.health.MembershipView;
+import java.security.SecureRandom;
+import java.util.Map;
+
+/** The health service's process. */
+final class HealthNode implements Node {
+    private final HealthServer server;
+
+    HealthNode(NodeContext context) {
+        FailureDetectorConfig config = FailureDetectorConfig.DEFAULT.withTimeouts(
+                context.settings.getValue(Setting.SUSPECT_TIMEOUT), context.settings.getValue(Setting.PROBE_TIMEOUT));
+        server = context.addResource(new HealthServer(context.transport, config, new SecureRandom()));
+    }
+
+    @Override
+    public boolean isServing() {
+        return true;
+    }
+
+    @Override
+    public MembershipView getView() {
+        return server.getView();
+    }
+
+    @Override
+    public void addHealthFields(Map<String, Object> fields) {}
+
+    @Override
+    public void addMetrics(Metrics metrics) {
+        metrics.addTopicBytes(0, 0);
+    }
+}

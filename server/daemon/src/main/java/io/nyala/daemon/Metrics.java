@@ -1,0 +1,129 @@
+package io.nyala.daemon;
+
+import io.nyala.daemon.http.HttpResponse;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerState;
+import io.nyala.rpc.RpcTransport;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The figures of one scrape of /metrics. They are read from the modules on demand, so they cost nothing in between. */
+final class Metrics {
+    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+    void addGauge(String name, String help, double value) {
+        addGauge(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    void addGauge(String name, String help, String labelName, Map<String, ? extends Number> valuesByLabel) {
+        addGauge(name, help, convertLabels(labelName, valuesByLabel));
+    }
+
+    /** The exposed name is name followed by _total. */
+    void addCounter(String name, String help, double value) {
+        addCounter(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    void addCounter(String name, String help, String labelName, Map<String, ? extends Number> valuesByLabel) {
+        addCounter(name, help, convertLabels(labelName, valuesByLabel));
+    }
+
+    void addTopicBytes(long membershipBytes, long metadataBytes) {
+        addCounter(
+                "nyala_topic_received_bytes",
+                "Bytes of topic updates received by all routes, including catch-up",
+                "topic",
+                Map.of("membership", membershipBytes, "metadata", metadataBytes));
+    }
+
+    void addWorkerCounts(MembershipView view) {
+        Map<String, Long> counts = new TreeMap<>();
+        for (WorkerState state : WorkerState.values()) {
+            counts.put(
+                    state.name().toLowerCase(Locale.ROOT),
+                    view.getWorkers().stream()
+                            .filter(worker -> worker.state() == state)
+                            .count());
+        }
+        addGauge("nyala_workers", "Workers in this node's membership view", "state", counts);
+    }
+
+    void addProcessFigures(RpcTransport transport) {
+        Runtime runtime = Runtime.getRuntime();
+        addCounter("nyala_rpc_received_bytes", "Bytes received from other nodes", (double)
+                IntStream.range(0, RpcTransport.MESSAGE_TYPE_COUNT)
+                        .mapToLong(transport::getReceivedBytes)
+                        .sum());
+        addGauge("nyala_incarnation", "This node's incarnation", (double)
+                transport.getLocalIdentity().incarnation());
+        addGauge("nyala_heap_used_bytes", "Java heap in use, including garbage", (double)
+                (runtime.totalMemory() - runtime.freeMemory()));
+        addGauge("nyala_heap_max_bytes", "The limit of the Java heap", (double) runtime.maxMemory());
+        addCounter(
+                "nyala_gc_seconds",
+                "Time spent in garbage collection",
+                ManagementFactory.getGarbageCollectorMXBeans().stream()
+                                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                                .sum()
+                        / 1e3);
+        addCounter(
+                "process_cpu_seconds",
+                "User and system CPU time",
+                ProcessHandle.current()
+                                .info()
+                                .totalCpuDuration()
+                                .orElse(Duration.ZERO)
+                                .toMillis()
+                        / 1e3);
+    }
+
+    HttpResponse createResponse() {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(output, snapshots.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new HttpResponse(
+                200, Map.of("Content-Type", PrometheusTextFormatWriter.CONTENT_TYPE), output.toByteArray());
+    }
+
+    private void addGauge(String name, String help, Map<Labels, Double> values) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+        values.forEach((labels, value) -> gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value)
+                .build()));
+        snapshots.metricSnapshot(gauge.build());
+    }
+
+    private void addCounter(String name, String help, Map<Labels, Double> values) {
+        CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
+        values.forEach((labels, value) -> counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value)
+                .build()));
+        snapshots.metricSnapshot(counter.build());
+    }
+
+    private static Map<Labels, Double> convertLabels(String labelName, Map<String, ? extends Number> valuesByLabel) {
+        return valuesByLabel.entrySet().stream()
+                .collect(Collectors.toMap(
+                        entry -> Labels.of(labelName, entry.getKey()),
+                        entry -> entry.getValue().doubleValue()));
+    }
+}

@@ -1,0 +1,20 @@
+package io.nyala.daemon;
+
+import io.nyala.health.MembershipView;
+import java.util.Map;
+
+/** The modules of one role, wired together and started. */
+interface Node {
+    /** Returns whether the node does its job: a worker accepts queries, a catalog replica follows the log. */
+    boolean isServing();
+
+    MembershipView getView();
+
+    /** Adds this role's fields to the answer of /health. Values are numbers or booleans. */
+    void addHealthFields(Map<String, Object> fields);
+
+    void addMetrics(Metrics metrics);
+
+    /** Lets running work finish, within the configured bound. */
+    default void drainWork() {}
+}

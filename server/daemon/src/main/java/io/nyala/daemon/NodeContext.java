@@ -1,0 +1,80 @@
+package io.nyala.daemon;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.daemon.config.NetworkConfig;
+import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.http.HttpServer;
+import io.nyala.health.FileViewStore;
+import io.nyala.health.MembershipClient;
+import io.nyala.health.MembershipConfig;
+import io.nyala.rpc.NettyTransport;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the nodes of all roles share. It closes the resources that they register, in reverse order. */
+final class NodeContext implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeContext.class);
+
+    final Settings settings;
+    final NetworkConfig network;
+    final NettyTransport transport;
+    final HttpServer httpServer = new HttpServer();
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    NodeContext(Settings settings) {
+        this.settings = settings;
+        this.network = NetworkConfig.createFrom(settings);
+        this.transport = NettyTransport.start(network.transport());
+        resources.push(transport);
+        resources.push(httpServer);
+    }
+
+    synchronized <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    /** Creates the data directory, and locks it against a second process. */
+    Path openDataDirectory() {
+        Path directory = settings.getValue(Setting.DATA_DIRECTORY);
+        try {
+            Files.createDirectories(directory);
+            FileChannel lockFile = addResource(
+                    FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+            if (lockFile.tryLock() == null) {
+                throw new NyalaException(
+                        SqlState.SYSTEM_ERROR, "data-directory " + directory + " is in use by another process");
+            }
+            return directory;
+        } catch (IOException e) {
+            throw new NyalaException(SqlState.IO_ERROR, "cannot open data-directory " + directory + ": " + e, e);
+        }
+    }
+
+    MembershipClient startMembership(MembershipConfig config, Path dataDirectory) {
+        MembershipClient membership = addResource(
+                new MembershipClient(transport, config, new FileViewStore(dataDirectory.resolve("membership"))));
+        membership.start();
+        return membership;
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                LOG.warn("A component did not stop cleanly", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package io.nyala.daemon.config;
+
+import static io.nyala.daemon.config.NodeRole.CATALOG;
+import static io.nyala.daemon.config.NodeRole.HEALTH;
+import static io.nyala.daemon.config.NodeRole.WORKER;
+
+import io.nyala.rpc.NodeAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One setting of a daemon. This declaration yields the command-line flag, the key in a configuration file, and the row
+ * in docs/configuration.md.
+ *
+ * @param defaultValue null if the setting is required, or if its description states a computed default
+ */
+public record Setting<T>(
+        String key,
+        String valueLabel,
+        Function<String, T> parser,
+        @Nullable String defaultValue,
+        Set<NodeRole> roles,
+        String description) {
+    private static final List<Setting<?>> SETTINGS = new ArrayList<>();
+    private static final Set<NodeRole> ALL = EnumSet.allOf(NodeRole.class);
+    private static final Function<String, Integer> PORT_PARSER = ValueParsers.createIntegerParser(1, 65_534);
+
+    public static final Setting<String> NAME = define(
+            "name",
+            "NAME",
+            ValueParsers::parseName,
+            null,
+            ALL,
+            "The node's name, which is unique in the cluster and never changes. Required.");
+    public static final Setting<Path> DATA_DIRECTORY = define(
+            "data-directory",
+            "DIRECTORY",
+            Path::of,
+            null,
+            EnumSet.of(WORKER, CATALOG),
+            "Where the node keeps its state. Required.");
+    public static final Setting<Path> IMPORT_DIRECTORY = define(
+            "import-directory",
+            "DIRECTORY",
+            Path::of,
+            null,
+            EnumSet.of(WORKER),
+            "The only directory that IMPORT FILES reads; it must be on the file system of data-directory. Default: import in data-directory.");
+    public static final Setting<String> RACK = define(
+            "rack",
+            "NAME",
+            Function.identity(),
+            null,
+            EnumSet.of(WORKER),
+            "The failure domain; replicas of a file go to different racks. Default: advertised-host.");
+    public static final Setting<String> BIND_ADDRESS = define(
+            "bind-address", "HOST", Function.identity(), "127.0.0.1", ALL, "The address on which all ports listen.");
+    public static final Setting<String> ADVERTISED_HOST = define(
+            "advertised-host",
+            "HOST",
+            Function.identity(),
+            null,
+            ALL,
+            "The host name or address at which other nodes reach this one. Default: bind-address, unless that is a wildcard.");
+    public static final Setting<Integer> PORT = define(
+            "port",
+            "PORT",
+            PORT_PARSER,
+            null,
+            ALL,
+            "The port for other nodes. A catalog replica also uses the next port, for Raft. Default: 7400 for a worker, 7410 for the health service, 7420 for a catalog replica.");
+    public static final Setting<Integer> HTTP_PORT = define(
+            "http-port",
+            "PORT",
+            PORT_PARSER,
+            null,
+            ALL,
+            "The port of the web page, /health and /metrics. Default: port + 2.");
+    public static final Setting<Integer> SQL_PORT =
+            define("sql-port", "PORT", PORT_PARSER, "5432", EnumSet.of(WORKER), "The port for PostgreSQL clients.");
+    public static final Setting<NodeAddress> HEALTH_ADDRESS = define(
+            "health-address",
+            "HOST:PORT",
+            NodeAddress::parse,
+            "127.0.0.1:7410",
+            EnumSet.of(WORKER, CATALOG),
+            "The advertised host and the port of the health service.");
+    public static final Setting<List<NodeAddress>> CATALOG_ADDRESSES = define(
+            "catalog-addresses",
+            "HOST:PORT,...",
+            ValueParsers::parseAddresses,
+            "127.0.0.1:7420",
+            EnumSet.of(WORKER, CATALOG),
+            "The advertised hosts and the ports of all catalog replicas, in the same order on every node.");
+    public static final Setting<Path> SECRET_FILE = define(
+            "secret-file",
+            "FILE",
+            Path::of,
+            null,
+            ALL,
+            "A file with the cluster secret: at least 16 characters, the same on every node. Required.");
+    public static final Setting<Boolean> BOOTSTRAP = define(
+            "bootstrap",
+            "BOOLEAN",
+            ValueParsers::parseBoolean,
+            "false",
+            EnumSet.of(CATALOG),
+            "Creates a new, empty catalog. Pass it to every replica at the first start of a cluster, and never again.");
+    public static final Setting<Path> ADMIN_PASSWORD_FILE = define(
+            "admin-password-file",
+            "FILE",
+            Path::of,
+            null,
+            EnumSet.of(CATALOG),
+            "A file with the first password of the role admin. Required with bootstrap.");
+    public static final Setting<String> TLS = define(
+            "tls",
+            "MODE",
+            ValueParsers.createChoiceParser("auto", "on", "off"),
+            "auto",
+            ALL,
+            "Whether all ports use TLS: on, off, or auto, which means on if bind-address is not a loopback address or tls-certificate-file is set. All nodes must agree.");
+    public static final Setting<Path> TLS_CERTIFICATE_FILE = define(
+            "tls-certificate-file",
+            "FILE",
+            Path::of,
+            null,
+            ALL,
+            "The node's certificate chain in PEM format, valid for advertised-host. Required with TLS.");
+    public static final Setting<Path> TLS_KEY_FILE = define(
+            "tls-key-file",
+            "FILE",
+            Path::of,
+            null,
+            ALL,
+            "The node's private key in PKCS #8 PEM format. Required with TLS.");
+    public static final Setting<Path> TLS_AUTHORITY_FILE = define(
+            "tls-authority-file",
+            "FILE",
+            Path::of,
+            null,
+            ALL,
+            "The certificates, in PEM format, that sign those of the other nodes. Required with TLS.");
+    public static final Setting<Integer> MAX_CONNECTIONS = define(
+            "max-connections",
+            "COUNT",
+            ValueParsers.createIntegerParser(1, 100_000),
+            "1000",
+            EnumSet.of(WORKER),
+            "The most client connections that this worker accepts at once.");
+    public static final Setting<Integer> QUERY_THREADS = define(
+            "query-threads",
+            "COUNT",
+            ValueParsers.createIntegerParser(1, 4096),
+            null,
+            EnumSet.of(WORKER),
+            "The threads that execute fragments. Default: the number of processors.");
+    public static final Setting<Long> QUERY_MEMORY = define(
+            "query-memory",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "The memory that all fragments on this worker may hold together. Default: half of the Java heap.");
+    public static final Setting<Duration> DRAIN_TIMEOUT = define(
+            "drain-timeout",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "30s",
+            EnumSet.of(WORKER),
+            "How long a worker waits for running queries after SIGTERM.");
+    public static final Setting<Duration> SUSPECT_TIMEOUT = define(
+            "suspect-timeout",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "2500ms",
+            EnumSet.of(HEALTH),
+            "The silence after which peers are asked to probe a worker. Workers send a heartbeat every second.");
+    public static final Setting<Duration> PROBE_TIMEOUT = define(
+            "probe-timeout",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "2s",
+            EnumSet.of(HEALTH),
+            "How long those peers wait for an answer before they confirm the worker's death.");
+    public static final Setting<String> LOG_LEVEL = define(
+            "log-level",
+            "LEVEL",
+            ValueParsers.createChoiceParser("error", "warn", "info", "debug"),
+            "info",
+            ALL,
+            "The least severe level that is logged to standard error: error, warn, info or debug.");
+    public static final Setting<Integer> PARENT_PID = define(
+            "parent-pid",
+            "PID",
+            ValueParsers.createIntegerParser(1, Integer.MAX_VALUE),
+            null,
+            ALL,
+            "The node exits when this process has ended, so that a crashed test leaves no node behind. Default: none.");
+
+    public static List<Setting<?>> getSettings() {
+        return List.copyOf(SETTINGS);
+    }
+
+    private static <T> Setting<T> define(
+            String key,
+            String valueLabel,
+            Function<String, T> parser,
+            @Nullable String defaultValue,
+            Set<NodeRole> roles,
+            String description) {
+        Setting<T> setting = new Setting<>(key, valueLabel, parser, defaultValue, roles, description);
+        SETTINGS.add(setting);
+        return setting;
+    }
+}
