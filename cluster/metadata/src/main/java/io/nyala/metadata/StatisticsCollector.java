@@ -83,7 +83,7 @@ public final class StatisticsCollector {
             } else if (vector instanceof BytesVector bytes) {
                 long hash = 0;
                 int end = bytes.starts()[row] + bytes.lengths()[row];
-for (int index = bytes.starts()[row]; index < end; index++) {
+                for (int index = bytes.starts()[row]; index < end; index++) {
                     hash = hash * 1_000_003 + bytes.data()[index];
                 }
                 return hash;
@@ -97,10 +97,15 @@ for (int index = bytes.starts()[row]; index < end; index++) {
             } else if (vector instanceof DoubleVector doubles) {
                 return Values.compareDoubles(doubles.values()[left], doubles.values()[right]);
             } else if (vector instanceof BytesVector bytes) {
-                int[] starts = bytes.starts(); int[] lengths = bytes.lengths();
+                int[] starts = bytes.starts();
+                int[] lengths = bytes.lengths();
                 return Arrays.compareUnsigned(
                         bytes.data(),
-                        starts[left], starts[left] + lengths[left], bytes.data(), starts[right], starts[right] + lengths[right]);
+                        starts[left],
+                        starts[left] + lengths[left],
+                        bytes.data(),
+                        starts[right],
+                        starts[right] + lengths[right]);
             }
             return Values.compareValues(vector.getValue(column.type(), left), vector.getValue(column.type(), right));
         }

@@ -9,8 +9,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** An event loop with its open connections, whose silence it checks with one timer. */
 final class ConnectionLoop {
-    /** The silence timeout is measured in this many ticks: 250 ms each by default. */
-    private static final int TICKS_PER_TIMEOUT = 28;
 
     final EventLoop eventLoop;
     final EventLoopScheduler scheduler;
@@ -22,7 +20,7 @@ final class ConnectionLoop {
     ConnectionLoop(EventLoop eventLoop, Duration silenceTimeout) {
         this.eventLoop = eventLoop;
         this.scheduler = new EventLoopScheduler(eventLoop);
-        this.tickInterval = silenceTimeout.dividedBy(TICKS_PER_TIMEOUT);
+        this.tickInterval = SilenceTimer.getTickInterval(silenceTimeout);
     }
 
     void addConnection(NettyConnection connection) {

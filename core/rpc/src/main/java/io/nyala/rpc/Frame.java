@@ -8,7 +8,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 /** The unit on the wire: length (4 bytes), kind (1), message type (1), request id (4), payload. */
 record Frame(Kind kind, int messageType, int requestId, ByteBuf payload) {
     static final int LENGTH_BYTES = 4;
-    static final int HEADER_BYTES = LENGTH_BYTES + 6;
+    static final int HEADER_BYTES = RpcTransport.FRAME_HEADER_BYTES;
     /** A direct payload above this size is written by reference; anything else is copied behind its header. */
     private static final int MAX_COPIED_BYTES = 2048;
 

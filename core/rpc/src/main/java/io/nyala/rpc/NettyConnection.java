@@ -17,7 +17,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -33,12 +32,11 @@ import org.slf4j.LoggerFactory;
  */
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
-    private static final int PINGS_PER_TIMEOUT = 7;
 
     private final ConnectionLoop loop;
     private final MessageRouter router;
     private final String peerAddress;
-    private final long silenceTimeoutNanos;
+    private final SilenceTimer silenceTimer;
     private final Queue<Frame> outboundFrames = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final Runnable writeTask = this::writeFrames;
@@ -49,10 +47,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final CloseListeners closeListeners = new CloseListeners();
     private volatile @Nullable NodeIdentity peer;
     private @Nullable Channel channel;
-    /** Negative until the first tick after a read, because part of that tick's step preceded the read. */
-    private long silentNanos = -1;
 
-    private long pingCount;
     private long lastWriteNanos = System.nanoTime();
     private boolean decodedFrame;
 
@@ -70,7 +65,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         this.loop = loop;
         this.router = router;
         this.peerAddress = peerAddress;
-        this.silenceTimeoutNanos = silenceTimeout.toNanos();
+        this.silenceTimer = new SilenceTimer(silenceTimeout);
     }
 
     /** Registers with the loop, which bounds the time until establish. */
@@ -90,7 +85,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** Ends the handshake: takes over the channel's inbound frames, and writes the queued ones. */
     void establish(NodeIdentity peerIdentity) {
         peer = peerIdentity;
-        silentNanos = -1;
+        silenceTimer.resetSilence();
         Channel established = Objects.requireNonNull(channel);
         established.pipeline().replace(Handshake.HANDLER_NAME, "connection", this);
         established
@@ -191,16 +186,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             return false;
         }
         if (peer != null && watchCount.get() == 0) {
-            silentNanos = -1;
-            pingCount = 0;
+            silenceTimer.resetSilence();
             ticking.set(false);
             return watchCount.get() > 0 && !ticking.getAndSet(true);
         }
-        silentNanos = silentNanos < 0 ? 0 : silentNanos + stepNanos;
-        if (silentNanos >= silenceTimeoutNanos) {
-            close(Reason.SILENCE, "no response for " + TimeUnit.NANOSECONDS.toMillis(silenceTimeoutNanos) + " ms");
-        } else if (peer != null && silentNanos >= (pingCount + 1) * silenceTimeoutNanos / PINGS_PER_TIMEOUT) {
-            pingCount++;
+        SilenceTimer.Action action = silenceTimer.addSilence(stepNanos);
+        if (action == SilenceTimer.Action.CLOSE) {
+            close(Reason.SILENCE, silenceTimer.describeTimeout());
+        } else if (action == SilenceTimer.Action.PING && peer != null) {
             enqueueFrame(Frame.createSignal(Frame.Kind.PING));
         }
         return true;
@@ -224,9 +217,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
      */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        silentNanos = -1;
-        pingCount = 0;
-        if (!decodedFrame && System.nanoTime() - lastWriteNanos > silenceTimeoutNanos / PINGS_PER_TIMEOUT) {
+        silenceTimer.resetSilence();
+        if (!decodedFrame && System.nanoTime() - lastWriteNanos > silenceTimer.getPingIntervalNanos()) {
             enqueueFrame(Frame.createSignal(Frame.Kind.PONG));
         }
         decodedFrame = false;

@@ -10,6 +10,7 @@ package io.nyala.rpc;
 public interface RpcTransport {
     long ANY_INCARNATION = 0;
     int MESSAGE_TYPE_COUNT = 256;
+    int FRAME_HEADER_BYTES = 10;
 
     /** Returns this process's name and current incarnation. */
     NodeIdentity getLocalIdentity();

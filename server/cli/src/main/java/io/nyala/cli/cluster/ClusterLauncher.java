@@ -29,7 +29,7 @@ public final class ClusterLauncher {
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(2);
     /** Counted from the last progress of any node, so that it suits any number of nodes. */
-    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
