@@ -49,7 +49,7 @@ final class InitiatorHandshake extends Handshake {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        connection.close("closed during the handshake");
+        connection.close("closed during the handshake: the node is stopping, or only one side uses TLS");
     }
 
     @Override

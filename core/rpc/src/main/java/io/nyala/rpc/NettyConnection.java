@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
 
+    private static final String HANDSHAKE_ADVICE =
+            " to the handshake: the node is paused or unreachable, or only one side uses TLS";
+
     private final ConnectionLoop loop;
     private final MessageRouter router;
     private final String peerAddress;
@@ -192,7 +195,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         SilenceTimer.Action action = silenceTimer.addSilence(stepNanos);
         if (action == SilenceTimer.Action.CLOSE) {
-            close(Reason.SILENCE, silenceTimer.describeTimeout());
+            close(Reason.SILENCE, silenceTimer.describeTimeout() + (peer == null ? HANDSHAKE_ADVICE : ""));
         } else if (action == SilenceTimer.Action.PING && peer != null) {
             enqueueFrame(Frame.createSignal(Frame.Kind.PING));
         }

@@ -28,6 +28,11 @@ public record TlsConfig(Path certificateFile, Path privateKeyFile, Path authorit
         return buildContext(() -> SslContextBuilder.forClient().trustManager(authorityFile.toFile()));
     }
 
+    /** Returns a client context for code that does not use Netty. */
+    public SSLContext createJdkClientContext() {
+        return ((JdkSslContext) createClientContext()).context();
+    }
+
     private static SslContext buildContext(Supplier<SslContextBuilder> builder) {
         try {
             return builder.get()

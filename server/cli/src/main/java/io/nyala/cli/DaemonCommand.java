@@ -42,8 +42,7 @@ final class DaemonCommand implements Callable<Integer> {
                 OptionSpec.Builder option = OptionSpec.builder("--" + setting.key())
                         .paramLabel(setting.valueLabel())
                         .type(String.class)
-                        .description(setting.description()
-                                + (setting.defaultValue() == null ? "" : " Default: " + setting.defaultValue() + "."));
+                        .description(setting.getHelpText());
                 spec.addOption(
                         (setting == Setting.BOOTSTRAP ? option.arity("0..1").fallbackValue("true") : option).build());
             }

@@ -1,5 +1,6 @@
 package io.nyala.cli;
 
+import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
 import io.nyala.common.NyalaException;
 import io.nyala.daemon.config.NodeRole;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         version = "nyala 0.1.0",
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class})
+        subcommands = {ClusterCommand.class, CertificateCommand.class})
 public final class NyalaCommand {
     private NyalaCommand() {}
 

@@ -54,7 +54,11 @@ public final class ClusterCommand {
                             paramLabel = "KEY=VALUE",
                             description = "A daemon setting for every node that starts from now on.")
                     @Nullable
-                    Map<String, String> settings)
+                    Map<String, String> settings,
+            @Option(
+                            names = "--tls",
+                            description = "Creates a certificate, and uses TLS on all ports. Only for a new cluster.")
+                    boolean tls)
             throws IOException, InterruptedException {
         ClusterDirectory directory = new ClusterDirectory(root);
         ClusterOptions options = new ClusterOptions(
@@ -63,6 +67,9 @@ public final class ClusterCommand {
                 basePort,
                 heapSize == null ? null : parseHeapSize(heapSize),
                 settings == null ? Map.of() : settings);
+        if (tls) {
+            directory.createCertificate();
+        }
         ClusterSpec spec = new ClusterLauncher(directory).startCluster(options);
         List<NodeSpec> workers = spec.getNodes(NodeRole.WORKER);
         System.out.printf(

@@ -1,14 +1,19 @@
 package io.nyala.cli.cluster;
 
+import io.nyala.cli.certificate.CertificateAuthority;
 import io.nyala.common.DurableFiles;
+import io.nyala.daemon.config.NetworkConfig;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Setting;
+import io.nyala.rpc.TlsConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,6 +24,8 @@ public final class ClusterDirectory {
     public static final String ADMIN_NAME = "admin";
     public static final String DATABASE_NAME = "nyala";
     static final JsonMapper JSON = new JsonMapper();
+
+    private static final String CERTIFICATE_NAME = "node";
 
     private final Path root;
 
@@ -78,7 +85,23 @@ public final class ClusterDirectory {
     }
 
     public String getHttpUrl(NodeSpec node) {
-        return "http://" + HOST + ":" + node.getHttpPort();
+        return (findTlsFiles().isPresent() ? "https://" : "http://") + HOST + ":" + node.getHttpPort();
+    }
+
+    /** Makes all ports of a new cluster use TLS, with a certificate from an authority of its own. */
+    public void createCertificate() throws IOException {
+        if (findTlsFiles().isEmpty()) {
+            if (hasCluster()) {
+                throw ClusterSpec.createError(
+                        "the cluster in " + root + " was created without --tls, which cannot change");
+            }
+            getAuthority().issueCertificate(CERTIFICATE_NAME, List.of(HOST, "localhost"), Duration.ofDays(825));
+        }
+    }
+
+    public Optional<TlsConfig> findTlsFiles() {
+        return Optional.of(getAuthority().getFiles(CERTIFICATE_NAME))
+                .filter(files -> Files.exists(files.certificateFile()));
     }
 
     Path getRunFile(NodeSpec node, String extension) {
@@ -122,6 +145,7 @@ public final class ClusterDirectory {
                 lines.put(setting.key(), value);
             }
         });
+        findTlsFiles().map(NetworkConfig::formatTlsSettings).ifPresent(lines::putAll);
         lines.putAll(spec.settings());
         StringBuilder text =
                 new StringBuilder("# Written at each start of this node. Change it with nyala cluster start --set.\n");
@@ -134,6 +158,10 @@ public final class ClusterDirectory {
         return spec.getNodes(role).stream()
                 .map(node -> HOST + ":" + node.getPeerPort())
                 .collect(Collectors.joining(","));
+    }
+
+    private CertificateAuthority getAuthority() {
+        return new CertificateAuthority(root.resolve("tls"));
     }
 
     private Path getSpecFile() {

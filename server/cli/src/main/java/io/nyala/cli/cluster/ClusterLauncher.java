@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import javax.net.ssl.HttpsURLConnection;
 import tools.jackson.databind.JsonNode;
 
 /** Starts and stops a cluster of one process per node on this machine. */
@@ -118,6 +119,13 @@ public final class ClusterLauncher {
     public String fetchPage(NodeSpec node, String path) throws IOException {
         HttpURLConnection connection = (HttpURLConnection)
                 URI.create(directory.getHttpUrl(node) + path).toURL().openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secureConnection) {
+            secureConnection.setSSLSocketFactory(directory
+                    .findTlsFiles()
+                    .orElseThrow()
+                    .createJdkClientContext()
+                    .getSocketFactory());
+        }
         connection.setConnectTimeout((int) HTTP_TIMEOUT.toMillis());
         connection.setReadTimeout((int) HTTP_TIMEOUT.toMillis());
         try (InputStream body =

@@ -21,6 +21,7 @@ public final class NodeProcess {
     private static final String OPTIONS_FILE_PROPERTY = "nyala.jvmOptionsFile";
 
     private static final String OPTIONS_VARIABLE = "NYALA_JAVA_OPTS";
+    private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC\\b");
     private static final int REPORTED_LOG_LINES = 15;
 
     private final ClusterDirectory directory;
@@ -62,7 +63,12 @@ public final class NodeProcess {
                 "-XX:ErrorFile=" + directory.getLogFile(node) + ".crash",
                 "-cp",
                 System.getProperty("java.class.path")));
+        String extraOptions = System.getenv().getOrDefault(OPTIONS_VARIABLE, "");
         options.addAll(sizing.createOptions(spec, node.role()));
+        if (COLLECTOR_OPTION.matcher(extraOptions).find()) {
+            options.removeIf(COLLECTOR_OPTION.asPredicate());
+        }
+        Pattern.compile("\\S+").matcher(extraOptions).results().forEach(match -> options.add(match.group()));
         Path optionsFile = Files.write(
                 directory.getRunFile(node, "jvm"),
                 options.stream()
@@ -73,10 +79,7 @@ public final class NodeProcess {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         Optional.ofNullable(System.getProperty(OPTIONS_FILE_PROPERTY)).ifPresent(file -> command.add("@" + file));
         command.add("@" + optionsFile);
-        Pattern.compile("\\S+")
-                .matcher(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
-                .results()
-                .forEach(match -> command.add(match.group()));
+
         command.addAll(List.of(DaemonMain.class.getName(), node.role().getLabel(), configFile.toString()));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(directory.getRoot().toFile())

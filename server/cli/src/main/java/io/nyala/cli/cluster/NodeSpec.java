@@ -3,8 +3,7 @@ package io.nyala.cli.cluster;
 import io.nyala.daemon.config.NodeRole;
 
 /**
- * One node of a local cluster. It owns three consecutive ports: a worker's are SQL, peers and HTTP; a service's are
- * peers, Raft and HTTP.
+ * One node of a local cluster. It owns three consecutive ports, for SQL (workers only), peers and HTTP.
  */
 public record NodeSpec(String name, NodeRole role, int firstPort, String rack) {
     static final int PORT_COUNT = 3;
@@ -14,7 +13,7 @@ public record NodeSpec(String name, NodeRole role, int firstPort, String rack) {
     }
 
     public int getPeerPort() {
-        return role == NodeRole.WORKER ? firstPort + 1 : firstPort;
+        return firstPort + 1;
     }
 
     public int getHttpPort() {

@@ -5,6 +5,7 @@ import io.nyala.rpc.TlsConfig;
 import io.nyala.rpc.TransportConfig;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The addresses, ports and security of a node, with computed defaults filled in and cross-checked. */
@@ -38,7 +39,15 @@ public record NetworkConfig(TransportConfig transport, int httpPort) {
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_DATA_THREAD),
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT);
         return new NetworkConfig(
-                transport, settings.findValue(Setting.HTTP_PORT).orElse(port + 2));
+                transport, settings.findValue(Setting.HTTP_PORT).orElse(port + 1));
+    }
+
+    /** Returns the settings, by key, that make a node use files. */
+    public static Map<String, String> formatTlsSettings(TlsConfig files) {
+        return Map.of(
+                Setting.TLS_CERTIFICATE_FILE.key(), files.certificateFile().toString(),
+                Setting.TLS_KEY_FILE.key(), files.privateKeyFile().toString(),
+                Setting.TLS_AUTHORITY_FILE.key(), files.authorityFile().toString());
     }
 
     private static InetAddress resolveBindAddress(String host) {

@@ -74,14 +74,14 @@ public record Setting<T>(
             PORT_PARSER,
             null,
             ALL,
-            "The port for other nodes. A catalog replica also uses the next port, for Raft. Default: 7400 for a worker, 7410 for the health service, 7420 for a catalog replica.");
+            "The port for other nodes. Default: 7400 for a worker, 7410 for the health service, 7420 for a catalog replica.");
     public static final Setting<Integer> HTTP_PORT = define(
             "http-port",
             "PORT",
             PORT_PARSER,
             null,
             ALL,
-            "The port of the web page, /health and /metrics. Default: port + 2.");
+            "The port of the web page, /health and /metrics. Default: port + 1.");
     public static final Setting<Integer> SQL_PORT =
             define("sql-port", "PORT", PORT_PARSER, "5432", EnumSet.of(WORKER), "The port for PostgreSQL clients.");
     public static final Setting<NodeAddress> HEALTH_ADDRESS = define(
@@ -203,6 +203,11 @@ public record Setting<T>(
             null,
             ALL,
             "The node exits when this process has ended, so that a crashed test leaves no node behind. Default: none.");
+
+    /** Returns the description, followed by the default value if one is declared. */
+    public String getHelpText() {
+        return defaultValue == null ? description : description + " Default: " + defaultValue + ".";
+    }
 
     public static List<Setting<?>> getSettings() {
         return List.copyOf(SETTINGS);

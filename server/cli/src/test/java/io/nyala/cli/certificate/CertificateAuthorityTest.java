@@ -1,0 +1,92 @@
+package io.nyala.cli.certificate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.nyala.common.Futures;
+import io.nyala.rpc.ConnectionClosedException;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.TlsConfig;
+import io.nyala.rpc.TransportConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(60)
+class CertificateAuthorityTest {
+    private static final int ECHO_TYPE = 140;
+    private static final Duration VALIDITY = Duration.ofDays(1);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @EnumSource(Lane.class)
+    void nodesOfOneAuthorityExchangeMessages(Lane lane) throws IOException {
+        assertThat(requestEcho(
+                        issueCertificate("tls", "first", "127.0.0.1"),
+                        issueCertificate("tls", "second", "127.0.0.1"),
+                        lane))
+                .isEqualTo(1 << 20);
+    }
+
+    @Test
+    void refusesAnotherAuthorityAnotherHostAndPlainText() throws IOException {
+        TlsConfig own = issueCertificate("tls", "own", "127.0.0.1");
+        TlsConfig otherAuthority = issueCertificate("other", "own", "127.0.0.1");
+        TlsConfig otherHost = issueCertificate("tls", "remote", "remote.invalid");
+        assertThatThrownBy(() -> requestEcho(own, otherAuthority, Lane.CONTROL)).hasMessageContaining("PKIX");
+        assertThatThrownBy(() -> requestEcho(own, otherHost, Lane.CONTROL))
+                .hasMessageContaining("No subject alternative names matching");
+        assertThatThrownBy(() -> requestEcho(own, null, Lane.CONTROL)).isInstanceOf(ConnectionClosedException.class);
+        assertThatThrownBy(() -> requestEcho(null, own, Lane.CONTROL)).hasMessageContaining("TLS");
+    }
+
+    @Test
+    void keepsKeysPrivateAndNeverOverwritesThem() throws IOException {
+        TlsConfig files = issueCertificate("tls", "node", "node.invalid");
+        assertThat(Files.getPosixFilePermissions(files.privateKeyFile()))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThatThrownBy(() -> issueCertificate("tls", "node", "node.invalid"))
+                .hasMessageContaining("already exists");
+        assertThatThrownBy(() -> issueCertificate("tls", "../node", "node.invalid"))
+                .hasMessageContaining("cannot be the name");
+        assertThatThrownBy(() -> issueCertificate("tls", "next", "two words"))
+                .hasMessageContaining("neither a host name");
+    }
+
+    private TlsConfig issueCertificate(String authorityName, String name, String host) throws IOException {
+        return new CertificateAuthority(directory.resolve(authorityName))
+                .issueCertificate(name, List.of(host), VALIDITY);
+    }
+
+    private static int requestEcho(TlsConfig clientTls, TlsConfig serverTls, Lane lane) {
+        try (NettyTransport client = startTransport(clientTls);
+                NettyTransport server = startTransport(serverTls)) {
+            server.registerHandler(
+                    ECHO_TYPE, message -> message.respond(message.getPayload().retain()));
+            return Futures.awaitResult(client.getConnection(server.getLocalAddress(), lane)
+                    .request(
+                            ECHO_TYPE,
+                            Unpooled.wrappedBuffer(new byte[1 << 20]),
+                            ByteBuf::readableBytes,
+                            Duration.ofSeconds(30)));
+        }
+    }
+
+    private static NettyTransport startTransport(TlsConfig tls) {
+        TransportConfig config = TransportConfig.forLoopback("node");
+        return NettyTransport.start(config.withSecurity(config.secret(), tls));
+    }
+}

@@ -1,0 +1,94 @@
+package io.nyala.testing.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the rules for the whole source tree. */
+class SourceLayoutTest {
+    private static final int MAX_LINE_COUNT = 500;
+    /** A module may depend only on those that follow it. */
+    private static final List<String> MODULE_ORDER = List.of(
+            "cli",
+            "daemon",
+            "pgwire",
+            "coordinator",
+            "execution",
+            "optimizer",
+            "analyzer",
+            "parser",
+            "plan",
+            "function",
+            "catalog",
+            "storage",
+            "metadata",
+            "health",
+            "topic",
+            "rpc",
+            "parquet",
+            "vector",
+            "common");
+
+    @Test
+    void dependenciesPointDownward() {
+        JavaClasses classes = new ClassFileImporter()
+                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .importPackages("io.nyala");
+        for (int index = 1; index < MODULE_ORDER.size(); index++) {
+            ArchRuleDefinition.noClasses()
+                    .that()
+                    .resideInAPackage(getPackagePattern(MODULE_ORDER.get(index)))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(MODULE_ORDER.subList(0, index).stream()
+                            .map(SourceLayoutTest::getPackagePattern)
+                            .toArray(String[]::new))
+                    .check(classes);
+        }
+    }
+
+    @Test
+    void sourceFilesStayWithinTheLineLimit() throws IOException {
+        Path home = Path.of(System.getProperty("nyala.home"));
+        Map<Path, Integer> longFiles = new TreeMap<>();
+        for (String directory : List.of("core", "cluster", "query", "server", "testing", "benchmark")) {
+            for (Path file : findSourceFiles(home.resolve(directory))) {
+                int lineCount = Files.readAllLines(file).size();
+                if (lineCount > MAX_LINE_COUNT) {
+                    longFiles.put(home.relativize(file), lineCount);
+                }
+            }
+        }
+        assertThat(longFiles).isEmpty();
+    }
+
+    private static List<Path> findSourceFiles(Path directory) throws IOException {
+        List<Path> files = new ArrayList<>();
+        try (Stream<Path> children = Files.list(directory)) {
+            for (Path child : children.toList()) {
+                if (child.toString().endsWith(".java")) {
+                    files.add(child);
+                } else if (Files.isDirectory(child) && !child.endsWith("target") && !child.endsWith("node_modules")) {
+                    files.addAll(findSourceFiles(child));
+                }
+            }
+        }
+        return files;
+    }
+
+    private static String getPackagePattern(String module) {
+        return "io.nyala." + module + "..";
+    }
+}
