@@ -1,12 +1,43 @@
 package io.nyala.function;
 
+import io.nyala.common.NyalaException;
+import io.nyala.function.cast.Coercions;
+import io.nyala.function.cast.ValueCasts;
+import io.nyala.function.evaluator.ComparisonSimplifier;
+import io.nyala.function.evaluator.ExpressionProperties;
+import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.And;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Case;
+import io.nyala.function.expression.Expression.Cast;
+import io.nyala.function.expression.Expression.Coalesce;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.InList;
+import io.nyala.function.expression.Expression.IsNull;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression.Not;
+import io.nyala.function.expression.Expression.Or;
+import io.nyala.function.expression.Expressions;
+import io.nyala.function.kernel.ComparisonKernels;
+import io.nyala.function.library.QuantifiedComparisons;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the parts of an expression that do not depend on a row. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ConstantFolder {
-    private ConstantFolder() {}
+    private static final Batch ONE_ROW = new Batch(new Vector[0], 1);
+
+    private final EvaluationContext context;
+
+    private ConstantFolder(EvaluationContext context) {
+        this.context = context;
+    }
 
     /**
      * Replaces constant subexpressions by literals, simplifies AND, OR, NOT, CASE and COALESCE with constant operands,
@@ -14,11 +45,142 @@ public final class ConstantFolder {
      * with. The type is unchanged. A subexpression whose evaluation fails is kept, and fails only if a row reaches it.
      */
     public static Expression foldConstants(Expression expression, EvaluationContext context) {
-        throw new UnsupportedOperationException();
+        return Expressions.rewriteBottomUp(expression, new ConstantFolder(context)::foldNode);
     }
 
     /** Returns the boxed value of an expression without columns, or throws its error. */
     public static @Nullable Object evaluateConstant(Expression expression, EvaluationContext context) {
-        throw new UnsupportedOperationException();
+        if (expression instanceof Literal literal) {
+            return literal.value();
+        }
+        if (expression instanceof Cast(Literal operand, DataType type, boolean isExplicit) && operand.value() != null) {
+            return ValueCasts.castValue(operand.value(), operand.type(), type, isExplicit, context);
+        }
+        return ExpressionCompiler.compileExpression(expression, List.of(), context)
+                .evaluateBatch(ONE_ROW)
+                .getValue(expression.type(), 0);
+    }
+
+    private Expression foldNode(Expression node) {
+        return switch (node) {
+            case Column _, Literal _ -> node;
+            case And and -> foldLogical(and, Literal.FALSE, Literal.TRUE);
+            case Or or -> foldLogical(or, Literal.TRUE, Literal.FALSE);
+            case Case caseNode -> foldCase(caseNode);
+            case Coalesce coalesce -> foldCoalesce(coalesce);
+            default -> isConstant(node) ? evaluateNode(node) : simplifyNode(node);
+        };
+    }
+
+    private static boolean isConstant(Expression node) {
+        for (Expression child : node.getChildren()) {
+            if (!(child instanceof Literal)) {
+                return false;
+            }
+        }
+        return !ExpressionProperties.isVolatile(node);
+    }
+
+    private Expression evaluateNode(Expression node) {
+        try {
+            return new Literal(evaluateConstant(node, context), node.type());
+        } catch (NyalaException _) {
+            return node; // The error is raised again if a row reaches the node.
+        }
+    }
+
+    private Expression simplifyNode(Expression node) {
+        boolean hasNullOperand = node.getChildren().stream().anyMatch(ConstantFolder::isNullLiteral);
+        return switch (node) {
+            case Call call when hasNullOperand && FunctionRegistry.isStrict(call) -> new Literal(null, call.type());
+            case Call call -> {
+                Expression expansion = QuantifiedComparisons.expandConstantArray(call);
+                yield expansion == null ? call : foldConstants(expansion, context);
+            }
+            case Comparison comparison when hasNullOperand -> simplifyNullComparison(comparison);
+            case Comparison comparison -> new ComparisonSimplifier(context).simplifyComparison(comparison);
+            case InList inList -> new ComparisonSimplifier(context).simplifyInList(inList);
+            case Not(Not(Expression operand)) -> operand;
+            case Not(Comparison(ComparisonOperator operator, Expression left, Expression right)) ->
+                new Comparison(ComparisonKernels.negateOperator(operator), left, right);
+            default -> node;
+        };
+    }
+
+    private static Expression simplifyNullComparison(Comparison comparison) {
+        IsNull isNull = new IsNull(isNullLiteral(comparison.left()) ? comparison.right() : comparison.left());
+        return switch (comparison.operator()) {
+            case NOT_DISTINCT -> isNull;
+            case DISTINCT -> new Not(isNull);
+            default -> new Literal(null, DataType.BOOLEAN);
+        };
+    }
+
+    /** Flattens nested nodes of the same class, and removes operands equal to identity. */
+    private static Expression foldLogical(Expression node, Literal decidingValue, Literal identity) {
+        List<Expression> operands = new ArrayList<>();
+        for (Expression operand : node.getChildren()) {
+            if (operand.equals(decidingValue)) {
+                return decidingValue;
+            }
+            if (operand.getClass() == node.getClass()) {
+                operands.addAll(operand.getChildren());
+            } else if (!operand.equals(identity) && !(isNullLiteral(operand) && operands.contains(operand))) {
+                operands.add(operand);
+            }
+        }
+        return switch (operands.size()) {
+            case 0 -> identity;
+            case 1 -> operands.getFirst();
+            default -> operands.equals(node.getChildren()) ? node : node.withChildren(operands);
+        };
+    }
+
+    private static Expression foldCase(Case node) {
+        List<Expression> conditions = new ArrayList<>();
+        List<Expression> results = new ArrayList<>();
+        Expression defaultResult = node.defaultResult();
+        for (int index = 0; index < node.conditions().size(); index++) {
+            Expression condition = node.conditions().get(index);
+            if (condition.equals(Literal.TRUE)) {
+                defaultResult = node.results().get(index);
+                break;
+            }
+            if (!(condition instanceof Literal)) {
+                conditions.add(condition);
+                results.add(node.results().get(index));
+            }
+        }
+        if (conditions.isEmpty()) {
+            return restoreType(defaultResult, node.type());
+        }
+        return conditions.size() == node.conditions().size()
+                ? node
+                : new Case(conditions, results, defaultResult, node.type());
+    }
+
+    private static Expression foldCoalesce(Coalesce node) {
+        List<Expression> operands = new ArrayList<>();
+        for (Expression operand : node.operands()) {
+            if (!isNullLiteral(operand)) {
+                operands.add(operand);
+                if (operand instanceof Literal) {
+                    break;
+                }
+            }
+        }
+        return switch (operands.size()) {
+            case 0 -> new Literal(null, node.type());
+            case 1 -> restoreType(operands.getFirst(), node.type());
+            default -> operands.size() == node.operands().size() ? node : new Coalesce(operands, node.type());
+        };
+    }
+
+    private static Expression restoreType(Expression expression, DataType type) {
+        return Coercions.coerceExpression(expression, type, CoercionContext.IMPLICIT);
+    }
+
+    private static boolean isNullLiteral(Expression expression) {
+        return expression instanceof Literal literal && literal.value() == null;
     }
 }

@@ -1,25 +1,26 @@
 package io.nyala.function;
 
+import io.nyala.function.evaluator.CompiledFilter;
+import io.nyala.function.evaluator.CompiledProjection;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import java.util.List;
 
 /** Binds expressions to precompiled kernels. Input batches hold inputColumns in order. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ExpressionCompiler {
     private ExpressionCompiler() {}
 
     public static Evaluator compileExpression(
             Expression expression, List<Column> inputColumns, EvaluationContext context) {
-        throw new UnsupportedOperationException();
+        return new CompiledProjection(List.of(expression), inputColumns, context);
     }
 
     public static Projection compileProjection(
             List<? extends Expression> expressions, List<Column> inputColumns, EvaluationContext context) {
-        throw new UnsupportedOperationException();
+        return new CompiledProjection(expressions, inputColumns, context);
     }
 
     public static RowFilter compileFilter(Expression condition, List<Column> inputColumns, EvaluationContext context) {
-        throw new UnsupportedOperationException();
+        return new CompiledFilter(condition, inputColumns, context);
     }
 }

@@ -1,32 +1,50 @@
 package io.nyala.function;
 
+import static io.nyala.common.SqlState.DATATYPE_MISMATCH;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.cast.CastRules;
+import io.nyala.function.cast.Coercions;
+import io.nyala.function.cast.CommonTypes;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.number.Integers;
+import io.nyala.function.text.NumberText;
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * PostgreSQL's type conversion rules. A string literal or NULL enters as a Literal of type UNKNOWN, and is parsed when
  * it is coerced. Any other expression of type UNKNOWN, such as a placeholder for a parameter, is wrapped in a Cast to
  * the inferred type.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class TypeCoercion {
     private TypeCoercion() {}
 
     /** Types the text of a numeric constant, which may have a sign, as integer, bigint or fixed-scale numeric. */
     public static Literal createNumberLiteral(String text) {
-        throw new UnsupportedOperationException();
+        BigDecimal value = NumberText.parseNumeric(text);
+        boolean isInteger = text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0;
+        if (isInteger && value.unscaledValue().bitLength() < Long.SIZE) {
+            return new Literal(
+                    value.longValue(),
+                    Integers.isInRange(value.longValue(), TypeKind.INTEGER) ? DataType.INTEGER : DataType.BIGINT);
+        }
+        return new Literal(value, Decimals.getNarrowestType(value));
     }
 
     public static boolean canCoerce(DataType source, DataType target, CoercionContext context) {
-        throw new UnsupportedOperationException();
+        return CastRules.canCoerce(source, target, context);
     }
 
     /** Returns an expression of exactly type target. Throws 42846 if context allows no such cast. */
     public static Expression coerceExpression(Expression expression, DataType target, CoercionContext context) {
-        throw new UnsupportedOperationException();
+        return Coercions.coerceExpression(expression, target, context);
     }
 
     /**
@@ -34,7 +52,7 @@ public final class TypeCoercion {
      * unconstrained numeric keeps a fixed scale, so the result's type may differ from target in its modifiers.
      */
     public static Expression buildExplicitCast(Expression expression, DataType target) {
-        throw new UnsupportedOperationException();
+        return Coercions.coerceToKind(expression, target, CoercionContext.EXPLICIT);
     }
 
     /**
@@ -43,20 +61,33 @@ public final class TypeCoercion {
      * @param construct the name for the message of error 42804, such as CASE, UNION or VALUES
      */
     public static DataType findCommonType(String construct, List<? extends Expression> expressions) {
-        throw new UnsupportedOperationException();
+        DataType type = CommonTypes.findCommonType(expressions);
+        if (type == null) {
+            String typeNames = expressions.stream()
+                    .map(expression -> CommonTypes.removeModifiers(expression.type()))
+                    .filter(candidate -> candidate.kind() != TypeKind.UNKNOWN)
+                    .map(DataType::toString)
+                    .distinct()
+                    .collect(Collectors.joining(" and "));
+            throw new NyalaException(DATATYPE_MISMATCH, construct + " types " + typeNames + " cannot be matched");
+        }
+        return type;
     }
 
     /** Coerces each of expressions to their common type. */
     public static List<Expression> coerceToCommonType(String construct, List<? extends Expression> expressions) {
-        throw new UnsupportedOperationException();
+        DataType type = findCommonType(construct, expressions);
+        return expressions.stream()
+                .map(expression -> coerceExpression(expression, type, CoercionContext.IMPLICIT))
+                .toList();
     }
 
     /** Returns a Comparison of the coerced operands. Throws 42883 if their types are not comparable. */
     public static Expression buildComparison(ComparisonOperator operator, Expression left, Expression right) {
-        throw new UnsupportedOperationException();
+        return Coercions.buildComparison(operator, left, right);
     }
 
     public static Expression buildInList(Expression operand, List<Expression> candidates) {
-        throw new UnsupportedOperationException();
+        return Coercions.buildInList(operand, candidates);
     }
 }

@@ -1,0 +1,190 @@
+package io.nyala.function.aggregate;
+
+import io.nyala.function.AggregateFunction;
+import io.nyala.function.kernel.DecimalKernels;
+import io.nyala.function.kernel.Vectors;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.number.Integers;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Int128Vector;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.ObjectVector;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.Vector;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * sum and avg of integers and fixed-scale numerics. A group's sum is a signed 64-bit value plus a multiple of 2^64,
+ * which is allocated and updated only when an addition overflows.
+ */
+public final class ExactSumAccumulator extends StrictAccumulator {
+    private final DataType sumType;
+    private final boolean isAverage;
+    /** The sum of group g is at 2g and its row count at 2g + 1, so that a row touches one cache line. */
+    private long[] sumsAndCounts = new long[0];
+
+    private long @Nullable [] carries;
+
+    private ExactSumAccumulator(DataType sumType, boolean isAverage) {
+        this.sumType = sumType;
+        this.isAverage = isAverage;
+    }
+
+    public static AggregateFunction createSum(DataType inputType) {
+        boolean isNarrow = inputType.kind() == TypeKind.SMALLINT || inputType.kind() == TypeKind.INTEGER;
+        DataType sumType = isNarrow ? DataType.BIGINT : DataType.ofNumeric(DataType.MAX_PRECISION, inputType.scale());
+        return SimpleAggregate.ofResultState(sumType, () -> new ExactSumAccumulator(sumType, false));
+    }
+
+    public static AggregateFunction createAverage(DataType inputType) {
+        DataType sumType = DataType.ofNumeric(DataType.MAX_PRECISION, inputType.scale());
+        return new SimpleAggregate(
+                DataType.NUMERIC, List.of(sumType, DataType.BIGINT), _ -> new ExactSumAccumulator(sumType, true));
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return sumsAndCounts.length * (carries == null ? 8L : 12L);
+    }
+
+    @Override
+    void resizeState(int newCapacity) {
+        sumsAndCounts = Arrays.copyOf(sumsAndCounts, Math.multiplyExact(2, newCapacity));
+        carries = carries == null ? null : Arrays.copyOf(carries, newCapacity);
+    }
+
+    @Override
+    void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
+        long[] values = Vectors.findLongs(arguments[0]);
+        if (values == null) {
+            addWideValues(groupIds, (Int128Vector) arguments[0], null, rowCount);
+        } else if (groupIds == null) {
+            addUngrouped(values, rowCount);
+        } else {
+            addGrouped(groupIds, values, rowCount);
+        }
+    }
+
+    @Override
+    void mergeValues(int @Nullable [] groupIds, FlatVector[] states, int rowCount) {
+        if (isAverage) {
+            addWideValues(groupIds, (Int128Vector) states[0], Vectors.getLongs(states[1]), rowCount);
+        } else {
+            addValues(groupIds, states, rowCount);
+        }
+    }
+
+    @Override
+    Vector[] buildStates(int firstGroup, int groupCount) {
+        FlatVector sums = buildSums(firstGroup, groupCount);
+        return isAverage
+                ? new Vector[] {sums, new LongVector(copyField(1, firstGroup, groupCount), null, groupCount)}
+                : new Vector[] {sums};
+    }
+
+    @Override
+    Vector buildResults(int firstGroup, int groupCount) {
+        FlatVector sums = buildSums(firstGroup, groupCount);
+        if (!isAverage) {
+            return sums;
+        }
+        Object[] averages = new Object[groupCount];
+        for (int index = 0; index < groupCount; index++) {
+            if (sums.getValue(sumType, index) instanceof BigDecimal sum) {
+                averages[index] =
+                        Decimals.divideValues(sum, BigDecimal.valueOf(sumsAndCounts[2 * (firstGroup + index) + 1]));
+            }
+        }
+        return new ObjectVector(averages, sums.nulls(), groupCount);
+    }
+
+    private void addGrouped(int[] groupIds, long[] values, int rowCount) {
+        long[] state = sumsAndCounts;
+        for (int row = 0; row < rowCount; row++) {
+            int index = 2 * groupIds[row];
+            long value = values[row];
+            long oldSum = state[index];
+            long sum = oldSum + value;
+            state[index] = sum;
+            state[index + 1]++;
+            if (((oldSum ^ sum) & (value ^ sum)) < 0) {
+                addCarry(groupIds[row], Long.signum(value));
+            }
+        }
+    }
+
+    /** Sums the two halves of the values separately, which cannot overflow and compiles to SIMD instructions. */
+    private void addUngrouped(long[] values, int rowCount) {
+        long upperSum = 0;
+        long lowerSum = 0;
+        for (int row = 0; row < rowCount; row++) {
+            upperSum += values[row] >> 32;
+            lowerSum += values[row] & 0xFFFF_FFFFL;
+        }
+        addWideValue(0, upperSum >> 32, upperSum << 32);
+        addWideValue(0, 0, lowerSum);
+        sumsAndCounts[1] += rowCount;
+    }
+
+    private void addWideValues(int @Nullable [] groupIds, Int128Vector values, long @Nullable [] counts, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            int group = getGroup(groupIds, row);
+            addWideValue(group, values.getHigh(row), values.low()[row]);
+            sumsAndCounts[2 * group + 1] += counts == null ? 1 : counts[row];
+        }
+    }
+
+    private void addWideValue(int group, long high, long low) {
+        long oldSum = sumsAndCounts[2 * group];
+        long sum = oldSum + low;
+        sumsAndCounts[2 * group] = sum;
+        long carry = high - (low >> 63) + (((oldSum ^ sum) & (low ^ sum)) < 0 ? Long.signum(low) : 0);
+        if (carry != 0) {
+            addCarry(group, carry);
+        }
+    }
+
+    private void addCarry(int group, long carry) {
+        if (carries == null) {
+            carries = new long[sumsAndCounts.length / 2];
+        }
+        try {
+            carries[group] = Math.addExact(carries[group], carry);
+        } catch (ArithmeticException _) {
+            throw Decimals.createOverflowError(sumType);
+        }
+    }
+
+    private FlatVector buildSums(int firstGroup, int groupCount) {
+        long[] low = copyField(0, firstGroup, groupCount);
+        boolean[] nulls = findEmptyGroups(firstGroup, groupCount, group -> sumsAndCounts[2 * group + 1] == 0);
+        if (carries == null
+                || Arrays.stream(carries, firstGroup, firstGroup + groupCount).allMatch(carry -> carry == 0)) {
+            return Vectors.wrapLongs(sumType, low, nulls, groupCount);
+        }
+        if (sumType.kind() == TypeKind.BIGINT) {
+            throw Integers.createRangeError(TypeKind.BIGINT);
+        }
+        long[] high = new long[groupCount];
+        for (int index = 0; index < groupCount; index++) {
+            high[index] = carries[firstGroup + index] + (low[index] >> 63);
+            if (!DecimalKernels.isWithinMaxPrecision(high[index])) {
+                Decimals.fitValue(
+                        new BigDecimal(Int128Vector.toBigInteger(high[index], low[index]), sumType.scale()), sumType);
+            }
+        }
+        return new Int128Vector(low, high, nulls, groupCount);
+    }
+
+    private long[] copyField(int offset, int firstGroup, int groupCount) {
+        long[] values = new long[groupCount];
+        for (int index = 0; index < groupCount; index++) {
+            values[index] = sumsAndCounts[2 * (firstGroup + index) + offset];
+        }
+        return values;
+    }
+}

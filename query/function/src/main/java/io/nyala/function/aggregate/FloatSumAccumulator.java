@@ -1,0 +1,115 @@
+package io.nyala.function.aggregate;
+
+import io.nyala.function.AggregateFunction;
+import io.nyala.function.kernel.Vectors;
+import io.nyala.function.number.Floats;
+import io.nyala.vector.DataType;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** sum and avg of real and double precision, computed in double precision. The state is the sum and the count. */
+public final class FloatSumAccumulator extends StrictAccumulator {
+    private final TypeKind resultKind;
+    private final boolean isAverage;
+    /** The sum of group g is at 2g and its row count at 2g + 1. */
+    private double[] sumsAndCounts = new double[0];
+
+    private FloatSumAccumulator(TypeKind resultKind, boolean isAverage) {
+        this.resultKind = resultKind;
+        this.isAverage = isAverage;
+    }
+
+    public static AggregateFunction createFunction(DataType resultType, boolean isAverage) {
+        return new SimpleAggregate(
+                resultType,
+                List.of(DataType.DOUBLE, DataType.DOUBLE),
+                _ -> new FloatSumAccumulator(resultType.kind(), isAverage));
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return 8L * sumsAndCounts.length;
+    }
+
+    @Override
+    void resizeState(int newCapacity) {
+        sumsAndCounts = Arrays.copyOf(sumsAndCounts, Math.multiplyExact(2, newCapacity));
+    }
+
+    @Override
+    void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
+        double[] values = Vectors.getDoubles(arguments[0]);
+        double[] state = sumsAndCounts;
+        if (groupIds == null) {
+            state[0] += sumValues(values, rowCount);
+            state[1] += rowCount;
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            state[2 * groupIds[row]] += values[row];
+            state[2 * groupIds[row] + 1]++;
+        }
+    }
+
+    @Override
+    void mergeValues(int @Nullable [] groupIds, FlatVector[] states, int rowCount) {
+        double[] sums = Vectors.getDoubles(states[0]);
+        double[] counts = Vectors.getDoubles(states[1]);
+        for (int row = 0; row < rowCount; row++) {
+            sumsAndCounts[2 * getGroup(groupIds, row)] += sums[row];
+            sumsAndCounts[2 * getGroup(groupIds, row) + 1] += counts[row];
+        }
+    }
+
+    @Override
+    Vector[] buildStates(int firstGroup, int groupCount) {
+        double[] sums = new double[groupCount];
+        double[] counts = new double[groupCount];
+        for (int index = 0; index < groupCount; index++) {
+            sums[index] = sumsAndCounts[2 * (firstGroup + index)];
+            counts[index] = sumsAndCounts[2 * (firstGroup + index) + 1];
+        }
+        return new Vector[] {new DoubleVector(sums, null, groupCount), new DoubleVector(counts, null, groupCount)};
+    }
+
+    @Override
+    Vector buildResults(int firstGroup, int groupCount) {
+        double[] results = new double[groupCount];
+        for (int index = 0; index < groupCount; index++) {
+            double sum = sumsAndCounts[2 * (firstGroup + index)];
+            double result = isAverage ? sum / Math.max(1, sumsAndCounts[2 * (firstGroup + index) + 1]) : sum;
+            results[index] = resultKind == TypeKind.REAL
+                    ? Floats.checkRange((float) result, Double.isInfinite(sum), true)
+                    : result;
+        }
+        return new DoubleVector(
+                results,
+                findEmptyGroups(firstGroup, groupCount, group -> sumsAndCounts[2 * group + 1] == 0),
+                groupCount);
+    }
+
+    /** Four independent sums hide the latency of the addition. A short input is summed in row order. */
+    private static double sumValues(double[] values, int rowCount) {
+        double first = 0;
+        double second = 0;
+        double third = 0;
+        double fourth = 0;
+        int row = 0;
+        for (; row + 64 <= rowCount; row += 4) {
+            first += values[row];
+            second += values[row + 1];
+            third += values[row + 2];
+            fourth += values[row + 3];
+        }
+        double sum = first + second + third + fourth;
+        for (; row < rowCount; row++) {
+            sum += values[row];
+        }
+        return sum;
+    }
+}

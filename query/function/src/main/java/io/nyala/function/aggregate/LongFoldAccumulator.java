@@ -1,0 +1,122 @@
+package io.nyala.function.aggregate;
+
+import io.nyala.function.kernel.Vectors;
+import io.nyala.vector.DataType;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.PhysicalType;
+import io.nyala.vector.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * min, max and the boolean and bitwise aggregates of values that are held in a long or a double. max is computed as
+ * the min of complements, and OR as the AND of complements.
+ */
+public final class LongFoldAccumulator extends StrictAccumulator {
+    public enum Operation {
+        MIN,
+        MAX,
+        AND,
+        OR,
+        XOR
+    }
+
+    private final Operation operation;
+    private final boolean isDouble;
+    private final long complementMask;
+    private final long identity;
+    private long[] results = new long[0];
+    private boolean[] hasValue = new boolean[0];
+
+    public LongFoldAccumulator(DataType type, Operation operation) {
+        this.operation = operation;
+        isDouble = type.getPhysicalType() == PhysicalType.DOUBLE;
+        complementMask = operation == Operation.MAX || operation == Operation.OR ? -1 : 0;
+        identity = switch (operation) {
+            case MIN, MAX -> Long.MAX_VALUE;
+            case AND, OR -> -1;
+            case XOR -> 0;
+        };
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return 9L * results.length;
+    }
+
+    @Override
+    void resizeState(int newCapacity) {
+        int oldCapacity = results.length;
+        results = Arrays.copyOf(results, newCapacity);
+        hasValue = Arrays.copyOf(hasValue, newCapacity);
+        Arrays.fill(results, oldCapacity, newCapacity, identity);
+    }
+
+    @Override
+    void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
+        long[] values =
+                isDouble ? convertToKeys(Vectors.getDoubles(arguments[0]), rowCount) : Vectors.getLongs(arguments[0]);
+        if (identity != Long.MAX_VALUE) {
+            foldBits(groupIds, values, rowCount);
+        } else if (groupIds == null) {
+            results[0] = Math.min(results[0], findMinimum(values, complementMask, rowCount));
+            hasValue[0] = true;
+        } else {
+            for (int row = 0; row < rowCount; row++) {
+                int group = groupIds[row];
+                results[group] = Math.min(results[group], values[row] ^ complementMask);
+                hasValue[group] = true;
+            }
+        }
+    }
+
+    @Override
+    Vector buildResults(int firstGroup, int groupCount) {
+        boolean[] nulls = findEmptyGroups(firstGroup, groupCount, group -> !hasValue[group]);
+        long[] values = new long[groupCount];
+        for (int index = 0; index < groupCount; index++) {
+            values[index] = hasValue[firstGroup + index] ? results[firstGroup + index] ^ complementMask : 0;
+        }
+        return isDouble
+                ? new DoubleVector(
+                        Arrays.stream(values)
+                                .mapToDouble(key -> Double.longBitsToDouble(flipNegativeBits(key)))
+                                .toArray(),
+                        nulls,
+                        groupCount)
+                : new LongVector(values, nulls, groupCount);
+    }
+
+    private void foldBits(int @Nullable [] groupIds, long[] values, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            int group = getGroup(groupIds, row);
+            results[group] = operation == Operation.XOR
+                    ? results[group] ^ values[row]
+                    : results[group] & (values[row] ^ complementMask);
+            hasValue[group] = true;
+        }
+    }
+
+    private static long findMinimum(long[] values, long complementMask, int rowCount) {
+        long minimum = Long.MAX_VALUE;
+        for (int row = 0; row < rowCount; row++) {
+            minimum = Math.min(minimum, values[row] ^ complementMask);
+        }
+        return minimum;
+    }
+
+    private static long[] convertToKeys(double[] values, int rowCount) {
+        long[] keys = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            keys[row] = flipNegativeBits(Double.doubleToLongBits(values[row]));
+        }
+        return keys;
+    }
+
+    /** Maps the bits of a double to a long of the same order, and back. */
+    private static long flipNegativeBits(long bits) {
+        return bits ^ (bits >> 63 >>> 1);
+    }
+}

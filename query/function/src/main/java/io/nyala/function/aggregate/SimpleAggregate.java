@@ -1,0 +1,34 @@
+package io.nyala.function.aggregate;
+
+import io.nyala.function.Accumulator;
+import io.nyala.function.AggregateFunction;
+import io.nyala.function.EvaluationContext;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** An AggregateFunction made of its parts. */
+public record SimpleAggregate(
+        DataType resultType, List<DataType> stateTypes, Function<EvaluationContext, Accumulator> factory)
+        implements AggregateFunction {
+    /** Returns an aggregate whose state is a value of its result type. */
+    public static SimpleAggregate ofResultState(DataType type, Supplier<Accumulator> factory) {
+        return new SimpleAggregate(type, List.of(type), _ -> factory.get());
+    }
+
+    @Override
+    public DataType getResultType() {
+        return resultType;
+    }
+
+    @Override
+    public List<DataType> getStateTypes() {
+        return stateTypes;
+    }
+
+    @Override
+    public Accumulator createAccumulator(EvaluationContext context) {
+        return factory.apply(context);
+    }
+}

@@ -1,0 +1,81 @@
+package io.nyala.function.cast;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.datetime.TimeZone;
+import io.nyala.function.expression.Expression.Cast;
+import io.nyala.function.kernel.CallSite;
+import io.nyala.function.kernel.DecimalKernels;
+import io.nyala.function.kernel.PrimitiveKernels;
+import io.nyala.function.kernel.RowKernel;
+import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.number.Integers;
+import io.nyala.function.text.ColumnText;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.TypeKind;
+import java.util.List;
+
+/** Binds a cast to a primitive loop, or to ValueCasts if it has none. */
+public final class CastKernels {
+    private CastKernels() {}
+
+    public static ScalarKernel bindCast(Cast cast, EvaluationContext context) {
+        DataType source = cast.operand().type();
+        DataType target = cast.type();
+        ScalarKernel boxedKernel = new RowKernel(
+                new CallSite(List.of(cast.operand()), target, context),
+                true,
+                row -> ValueCasts.castValue(row.getValue(0), source, target, cast.isExplicit(), context));
+        if (Decimals.isFixedPoint(source) && Decimals.isFixedPoint(target)) {
+            return (arguments, rowCount) -> {
+                FlatVector result = DecimalKernels.rescaleNarrowValues(arguments[0], source, target, rowCount);
+                return result != null ? result : boxedKernel.evaluateRows(arguments, rowCount);
+            };
+        }
+        if (Decimals.isFixedPoint(source) && target.kind() == TypeKind.DOUBLE) {
+            return (arguments, rowCount) -> {
+                FlatVector result = DecimalKernels.convertToDoubles(arguments[0], source.scale(), rowCount);
+                return result != null ? result : boxedKernel.evaluateRows(arguments, rowCount);
+            };
+        }
+        if (source.kind().isFloatingPoint() && target.kind().isInteger()) {
+            return (arguments, rowCount) -> roundDoubles((DoubleVector) arguments[0], target.kind(), rowCount);
+        }
+        if (TypeCategory.of(source.kind()) == TypeCategory.DATETIME
+                && TypeCategory.of(target.kind()) == TypeCategory.DATETIME) {
+            return PrimitiveKernels.mapLongs(
+                    ValueCasts.getDateTimeConversion(source.kind(), target.kind(), TimeZone.of(context.zone())));
+        }
+        if (source.kind().isCharacter() && target.kind() == TypeKind.VARCHAR) {
+            return (arguments, rowCount) -> getMaxLength((BytesVector) arguments[0], rowCount) <= target.precision()
+                    ? arguments[0]
+                    : boxedKernel.evaluateRows(arguments, rowCount);
+        }
+        if (target.equals(DataType.TEXT) && ColumnText.hasDirectFormat(source) && source.kind() != TypeKind.BOOLEAN) {
+            return (arguments, _) -> ColumnText.formatVector(source, arguments[0], context);
+        }
+        return boxedKernel;
+    }
+
+    private static LongVector roundDoubles(DoubleVector input, TypeKind target, int rowCount) {
+        long[] result = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            if (!input.isNull(row)) {
+                result[row] = Integers.roundDouble(input.values()[row], target);
+            }
+        }
+        return new LongVector(result, input.nulls(), rowCount);
+    }
+
+    private static int getMaxLength(BytesVector input, int rowCount) {
+        int maxLength = 0;
+        for (int row = 0; row < rowCount; row++) {
+            maxLength = Math.max(maxLength, input.lengths()[row]);
+        }
+        return maxLength;
+    }
+}

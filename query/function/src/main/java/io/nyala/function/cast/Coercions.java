@@ -1,0 +1,138 @@
+package io.nyala.function.cast;
+
+import static io.nyala.common.SqlState.CANNOT_COERCE;
+import static io.nyala.common.SqlState.UNDEFINED_FUNCTION;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.CoercionContext;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Cast;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.InList;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression.Or;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.text.DateTimeParser;
+import io.nyala.function.text.NumberText;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds casts and comparisons. Casts of literals are evaluated at once where no session setting affects them. */
+public final class Coercions {
+    private static final EvaluationContext NO_SESSION =
+            new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
+
+    private Coercions() {}
+
+    /** Returns an expression of exactly type target. */
+    public static Expression coerceExpression(Expression expression, DataType target, CoercionContext context) {
+        DataType source = expression.type();
+        if (source.equals(target)) {
+            return expression;
+        }
+        if (!CastRules.canCoerce(source, target, context)) {
+            throw new NyalaException(
+                    CANNOT_COERCE,
+                    "cannot cast type " + CommonTypes.removeModifiers(source) + " to "
+                            + CommonTypes.removeModifiers(target));
+        }
+        DataType targetElement = target.kind() == TypeKind.ARRAY ? target.getElementType() : target;
+        boolean truncatesText = context == CoercionContext.EXPLICIT
+                && targetElement.kind().isCharacter()
+                && targetElement.precision() > 0;
+        if (expression instanceof Literal literal) {
+            Object value = literal.value();
+            if (value == null) {
+                return new Literal(null, target);
+            }
+            if (canConvertEarly(value, source, target)) {
+                return new Literal(ValueCasts.castValue(value, source, target, truncatesText, NO_SESSION), target);
+            }
+        }
+        return new Cast(expression, target, truncatesText);
+    }
+
+    /** Like coerceExpression, but an exact number that becomes an unconstrained numeric keeps a fixed scale. */
+    public static Expression coerceToKind(Expression expression, DataType target, CoercionContext context) {
+        return coerceExpression(
+                expression, target.equals(DataType.NUMERIC) ? getNumericType(expression) : target, context);
+    }
+
+    /** Gives an UNKNOWN expression the type text. */
+    public static Expression resolveUnknown(Expression expression) {
+        return expression.type().kind() == TypeKind.UNKNOWN
+                ? coerceExpression(expression, DataType.TEXT, CoercionContext.IMPLICIT)
+                : expression;
+    }
+
+    public static Expression buildComparison(ComparisonOperator operator, Expression left, Expression right) {
+        DataType type = CommonTypes.findComparisonType(left, right);
+        if (type == null) {
+            throw new NyalaException(
+                            UNDEFINED_FUNCTION,
+                            "operator does not exist: " + CommonTypes.removeModifiers(left.type()) + " "
+                                    + operator.getSymbol() + " " + CommonTypes.removeModifiers(right.type()))
+                    .withHint(
+                            "No operator matches the given name and argument types. You might need to add explicit type casts.");
+        }
+        return new Comparison(operator, coerceOperand(left, type), coerceOperand(right, type));
+    }
+
+    public static Expression buildInList(Expression operand, List<Expression> candidates) {
+        List<Expression> expressions = new ArrayList<>(List.of(operand));
+        expressions.addAll(candidates);
+        DataType type = CommonTypes.findCommonType(expressions);
+        if (type == null || candidates.size() == 1 || type.kind() == TypeKind.JSON) {
+            List<Expression> comparisons = candidates.stream()
+                    .map(candidate -> buildComparison(ComparisonOperator.EQUAL, operand, candidate))
+                    .toList();
+            return comparisons.size() == 1 ? comparisons.getFirst() : new Or(comparisons);
+        }
+        return new InList(
+                coerceOperand(operand, type),
+                candidates.stream()
+                        .map(candidate -> coerceOperand(candidate, type))
+                        .toList());
+    }
+
+    /** Returns the narrowest numeric type that holds every value of expression exactly. */
+    static DataType getNumericType(Expression expression) {
+        DataType type = expression.type();
+        if (expression instanceof Literal literal) {
+            if (literal.value() instanceof Long value && type.kind().isInteger()) {
+                return Decimals.getNarrowestType(BigDecimal.valueOf(value));
+            }
+            if (literal.value() instanceof String text && type.kind() == TypeKind.UNKNOWN) {
+                return Decimals.getNarrowestType(NumberText.parseNumeric(text));
+            }
+        }
+        return Decimals.isFixedPoint(type)
+                ? DataType.ofNumeric(Decimals.getIntegerDigits(type) + type.scale(), type.scale())
+                : DataType.NUMERIC;
+    }
+
+    /** Adds no cast to an operand that differs from type only in its maximum length or precision. */
+    private static Expression coerceOperand(Expression operand, DataType type) {
+        return operand.type().kind() == type.kind() && CastRules.isRelabeling(operand.type(), type)
+                ? operand
+                : coerceExpression(operand, type, CoercionContext.IMPLICIT);
+    }
+
+    private static boolean canConvertEarly(Object value, DataType source, DataType target) {
+        if (source.kind() != TypeKind.UNKNOWN) {
+            return !CastRules.canFail(source, target);
+        }
+        TypeKind kind = (target.kind() == TypeKind.ARRAY ? target.getElementType() : target).kind();
+        if (TypeCategory.of(kind) == TypeCategory.DATETIME) {
+            return kind != TypeKind.TIMESTAMPTZ && !DateTimeParser.refersToCurrentTime((String) value);
+        }
+        return !TypeCategory.isObjectName(kind);
+    }
+}

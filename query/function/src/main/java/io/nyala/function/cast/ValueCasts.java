@@ -1,0 +1,164 @@
+package io.nyala.function.cast;
+
+import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
+import static io.nyala.common.SqlState.STRING_DATA_RIGHT_TRUNCATION;
+import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.datetime.TimeZone;
+import io.nyala.function.datetime.Timestamps;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.number.Floats;
+import io.nyala.function.number.Integers;
+import io.nyala.function.text.Utf8;
+import io.nyala.function.text.ValueText;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Interval;
+import io.nyala.vector.TypeKind;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/** Every cast, on boxed values. CastKernels has faster loops for the common ones. */
+public final class ValueCasts {
+    private static final int MAX_NAME_BYTES = 63;
+
+    private ValueCasts() {}
+
+    /** If truncatesText, text that is too long for target is truncated; otherwise it is an error. */
+    public static Object castValue(
+            Object value, DataType source, DataType target, boolean truncatesText, EvaluationContext context) {
+        if (source.equals(target)) {
+            return value;
+        }
+        if (target.kind().isCharacter()) {
+            return applyLength(convertToText(value, source, context), target, truncatesText);
+        }
+        if (source.kind().isCharacter() || source.kind() == TypeKind.UNKNOWN) {
+            return ValueText.parseValue(target, (String) value, truncatesText, context);
+        }
+        return switch (target.kind()) {
+            case BOOLEAN -> (Long) value != 0;
+            case SMALLINT, INTEGER, BIGINT -> castToInteger(value, source.kind(), target.kind());
+            case REAL, DOUBLE -> castToFloat((Number) value, target.kind());
+            case NUMERIC -> Decimals.fitValue(castToNumeric(value, source.kind()), target);
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+                value instanceof Interval interval
+                        ? Math.floorMod(interval.micros(), MICROS_PER_DAY)
+                        : getDateTimeConversion(source.kind(), target.kind(), TimeZone.of(context.zone()))
+                                .applyAsLong((Long) value);
+            case INTERVAL -> new Interval(0, 0, (Long) value);
+            case INTERNAL_CHAR -> castToInternalChar((Long) value);
+            case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> castToOid((Long) value, source.kind());
+            case ARRAY, RECORD -> castElements((List<?>) value, source, target, truncatesText, context);
+            default -> throw new IllegalArgumentException("no cast from " + source + " to " + target);
+        };
+    }
+
+    /** Applies the maximum length of a character type to text. */
+    public static String applyLength(String text, DataType type, boolean truncatesText) {
+        if (type.kind() == TypeKind.NAME) {
+            return Utf8.truncateToBytes(text, MAX_NAME_BYTES);
+        }
+        String result = text;
+        int maxLength = type.precision();
+        if (maxLength > 0 && text.length() > maxLength && text.codePointCount(0, text.length()) > maxLength) {
+            int end = text.offsetByCodePoints(0, maxLength);
+            if (!truncatesText && stripTrailingSpaces(text).length() > end) {
+                throw new NyalaException(STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
+            }
+            result = text.substring(0, end);
+        }
+        return type.kind() == TypeKind.CHAR ? stripTrailingSpaces(result) : result;
+    }
+
+    /** Returns the cast between two different kinds among DATE, TIMESTAMP and TIMESTAMPTZ, or from those to TIME. */
+    static LongUnaryOperator getDateTimeConversion(TypeKind source, TypeKind target, TimeZone zone) {
+        if (source == TypeKind.DATE) {
+            return target == TypeKind.TIMESTAMP
+                    ? Timestamps::convertDate
+                    : days -> zone.toUtc(Timestamps.convertDate(days));
+        }
+        TimeZone sourceZone = source == TypeKind.TIMESTAMPTZ ? zone : TimeZone.UTC;
+        return switch (target) {
+            case DATE -> micros -> Math.floorDiv(sourceZone.toLocal(micros), MICROS_PER_DAY);
+            case TIME -> micros -> Math.floorMod(sourceZone.toLocal(micros), MICROS_PER_DAY);
+            case TIMESTAMP -> micros -> Timestamps.checkTimestamp(zone.toLocal(micros));
+            default -> zone::toUtc;
+        };
+    }
+
+    private static String convertToText(Object value, DataType source, EvaluationContext context) {
+        return value instanceof String || value instanceof Boolean
+                ? value.toString()
+                : ValueText.formatValue(source, value, context);
+    }
+
+    private static String stripTrailingSpaces(String text) {
+        int end = text.length();
+        while (end > 0 && text.charAt(end - 1) == ' ') {
+            end--;
+        }
+        return text.substring(0, end);
+    }
+
+    private static long castToInteger(Object value, TypeKind source, TypeKind target) {
+        return switch (value) {
+            case Boolean flag -> flag ? 1 : 0;
+            case String text -> text.isEmpty() ? 0 : text.charAt(0);
+            case Double number -> Integers.roundDouble(number, target);
+            case BigDecimal number -> Integers.roundNumeric(number, target);
+            case Long number
+            when TypeCategory.isObjectIdentifier(source) && target == TypeKind.INTEGER -> number.intValue();
+            default -> Integers.checkRange((Long) value, target);
+        };
+    }
+
+    private static double castToFloat(Number value, TypeKind target) {
+        double result = target == TypeKind.REAL ? (double) value.floatValue() : value.doubleValue();
+        boolean isZero = value instanceof BigDecimal number ? number.signum() == 0 : value.doubleValue() == 0;
+        return Floats.checkRange(result, value instanceof Double number && number.isInfinite(), isZero);
+    }
+
+    private static BigDecimal castToNumeric(Object value, TypeKind source) {
+        return switch (value) {
+            case Long number -> BigDecimal.valueOf(number);
+            case Double number -> Decimals.convertDouble(number, source == TypeKind.REAL ? 6 : 15);
+            default -> (BigDecimal) value;
+        };
+    }
+
+    private static String castToInternalChar(long value) {
+        if (value < 0 || value > Byte.MAX_VALUE) {
+            throw new NyalaException(NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range");
+        }
+        return value == 0 ? "" : Character.toString((int) value);
+    }
+
+    private static long castToOid(long value, TypeKind source) {
+        if (source == TypeKind.BIGINT && value >>> Integer.SIZE != 0) {
+            throw new NyalaException(NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range");
+        }
+        return Integer.toUnsignedLong((int) value);
+    }
+
+    private static List<Object> castElements(
+            List<?> values, DataType source, DataType target, boolean truncatesText, EvaluationContext context) {
+        List<Object> result = new ArrayList<>(values.size());
+        for (Object value : values) {
+            int childIndex = source.kind() == TypeKind.ARRAY ? 0 : result.size();
+            result.add(
+                    value == null
+                            ? null
+                            : castValue(
+                                    value,
+                                    source.children().get(childIndex),
+                                    target.children().get(childIndex),
+                                    truncatesText,
+                                    context));
+        }
+        return result;
+    }
+}

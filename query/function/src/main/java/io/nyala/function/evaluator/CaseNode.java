@@ -1,0 +1,57 @@
+package io.nyala.function.evaluator;
+
+import io.nyala.function.kernel.Vectors;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
+import java.util.List;
+
+/** Evaluates each condition for the rows that no earlier one has matched, and each result for its matching rows. */
+final class CaseNode implements ValueNode {
+    private final List<FilterNode> conditions;
+    private final List<ValueNode> results;
+    private final ValueNode defaultResult;
+    private final DataType type;
+    private final RowBuffer matchedBuffer = new RowBuffer();
+    private final RowBuffer remainingBuffer = new RowBuffer();
+
+    CaseNode(List<FilterNode> conditions, List<ValueNode> results, ValueNode defaultResult, DataType type) {
+        this.conditions = conditions;
+        this.results = results;
+        this.defaultResult = defaultResult;
+        this.type = type;
+    }
+
+    @Override
+    public Vector evaluateFrame(Frame frame) {
+        int[] matchedRows = matchedBuffer.reserveRows(frame.getRowCount());
+        int[] remainingRows = remainingBuffer.reserveRows(frame.getRowCount());
+        boolean[] isMatched = new boolean[frame.getBatch().rowCount()];
+        BranchResults branchResults = new BranchResults(frame, type);
+        Frame remaining = frame;
+        ValueNode lastResult = defaultResult;
+        for (int branch = 0; branch < conditions.size(); branch++) {
+            int matchedCount = conditions.get(branch).selectRows(remaining, matchedRows);
+            if (matchedCount == remaining.getRowCount()) {
+                lastResult = results.get(branch);
+                break;
+            }
+            if (matchedCount > 0) {
+                branchResults.setResults(
+                        matchedRows,
+                        matchedCount,
+                        results.get(branch).evaluateFrame(remaining.narrowRows(matchedRows, matchedCount)));
+                Selections.markRows(matchedRows, matchedCount, isMatched);
+                remaining = remaining.narrowRows(
+                        remainingRows,
+                        Vectors.selectByMask(
+                                isMatched, false, remaining.getRows(), remaining.getRowCount(), remainingRows));
+            }
+        }
+        Vector lastValues = lastResult.evaluateFrame(remaining);
+        if (remaining == frame) {
+            return lastValues;
+        }
+        branchResults.setResults(remaining.getRows(), remaining.getRowCount(), lastValues);
+        return branchResults.buildVector();
+    }
+}

@@ -1,0 +1,38 @@
+package io.nyala.function.evaluator;
+
+import io.nyala.function.kernel.Vectors;
+import io.nyala.vector.DataType;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.util.List;
+
+/** Evaluates each operand for the rows that all earlier operands leave NULL. */
+record CoalesceNode(List<ValueNode> operands, DataType type) implements ValueNode {
+    @Override
+    public Vector evaluateFrame(Frame frame) {
+        BranchResults branchResults = null;
+        Frame remaining = frame;
+        for (int operandIndex = 0; ; operandIndex++) {
+            Vector values = operands.get(operandIndex).evaluateFrame(remaining);
+            int rowCount = remaining.getRowCount();
+            boolean[] nulls = operandIndex == operands.size() - 1 || !Vectors.canHaveNulls(values)
+                    ? null
+                    : values.toFlat().nulls();
+            int[] nullRows = new int[nulls == null ? 0 : rowCount];
+            int nullCount = nulls == null
+                    ? 0
+                    : Vectors.selectByMask(nulls, true, RowRanges.getSequence(rowCount), rowCount, nullRows);
+            if (nullCount == 0 && branchResults == null) {
+                return values;
+            }
+            if (nullCount < rowCount) {
+                branchResults = branchResults == null ? new BranchResults(frame, type) : branchResults;
+                branchResults.setResults(remaining.getRows(), rowCount, values);
+                if (nullCount == 0) {
+                    return branchResults.buildVector();
+                }
+                remaining = remaining.narrowRows(nullRows, remaining.mapToRows(nullRows, nullCount, nullRows));
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.nyala.function.evaluator;
+
+import io.nyala.common.NyalaException;
+import io.nyala.vector.FlatVector;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the result of a computation over all entries of the current dictionary of one column.
+ *
+ * <p>The computation runs once the rows that were evaluated singly have cost half as much as it will, which bounds the
+ * loss on a large dictionary with few selected rows. If it fails, the failing entry may be unused, so the error is
+ * dropped and rows go on being evaluated singly.
+ */
+final class DictionaryCache<T> {
+    /** Bounds the memory of a result. A dictionary from a hash join can have millions of entries. */
+    private static final int MAX_ENTRY_COUNT = 1 << 17;
+
+    private final Function<FlatVector, T> computation;
+    private @Nullable FlatVector dictionary;
+    private @Nullable T result;
+    private long evaluatedRowCount;
+    private boolean hasFailed;
+
+    DictionaryCache(Function<FlatVector, T> computation) {
+        this.computation = computation;
+    }
+
+    /** Returns the result for newDictionary, or null if the caller should evaluate its rowCount rows singly. */
+    @Nullable
+    T findResult(FlatVector newDictionary, int rowCount) {
+        if (newDictionary != dictionary) {
+            dictionary = newDictionary;
+            result = null;
+            evaluatedRowCount = 0;
+            hasFailed = false;
+        }
+        evaluatedRowCount += rowCount;
+        if (result == null && !hasFailed && newDictionary.size() <= Math.min(2 * evaluatedRowCount, MAX_ENTRY_COUNT)) {
+            try {
+                result = computation.apply(newDictionary);
+            } catch (NyalaException _) {
+                hasFailed = true;
+            }
+        }
+        return result;
+    }
+}

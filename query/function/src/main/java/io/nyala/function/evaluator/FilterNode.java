@@ -1,0 +1,7 @@
+package io.nyala.function.evaluator;
+
+/** A compiled condition. */
+interface FilterNode {
+    /** Writes the rows of frame that pass to selectedRows, which may be the frame's own array. Returns their count. */
+    int selectRows(Frame frame, int[] selectedRows);
+}

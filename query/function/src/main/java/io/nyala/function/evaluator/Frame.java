@@ -1,0 +1,78 @@
+package io.nyala.function.evaluator;
+
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a batch for which an expression is evaluated. A ValueNode returns one entry per selected row, so kernels
+ * run dense loops and never see a row that a filter or an earlier CASE branch has excluded.
+ */
+final class Frame {
+    private final Batch batch;
+    private final int[] rows;
+    private final int rowCount;
+    private @Nullable Vector[] sharedResults = new Vector[0];
+
+    /** rows ascend, and must not change while the frame is in use. rowCount is positive. */
+    Frame(Batch batch, int[] rows, int rowCount) {
+        this.batch = batch;
+        this.rows = rows;
+        this.rowCount = rowCount;
+    }
+
+    static Frame ofAllRows(Batch batch) {
+        return new Frame(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount());
+    }
+
+    /** Returns a frame of all rows of vector, which is the only column, at columnIndex. */
+    static Frame ofColumn(int columnIndex, Vector vector) {
+        Vector[] columns = new Vector[columnIndex + 1];
+        columns[columnIndex] = vector;
+        return ofAllRows(new Batch(columns, vector.size()));
+    }
+
+    Batch getBatch() {
+        return batch;
+    }
+
+    int[] getRows() {
+        return rows;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    boolean hasAllRows() {
+        return rowCount == batch.rowCount();
+    }
+
+    /** Returns the frame of a subset of this frame's rows. */
+    Frame narrowRows(int[] subset, int subsetCount) {
+        return subsetCount == rowCount ? this : new Frame(batch, subset, subsetCount);
+    }
+
+    /** Replaces indexes of this frame's rows by the rows, in selectedRows, which may be the frame's own array. */
+    int mapToRows(int[] indexes, int indexCount, int[] selectedRows) {
+        for (int index = 0; index < indexCount; index++) {
+            selectedRows[index] = rows[indexes[index]];
+        }
+        return indexCount;
+    }
+
+    /** Evaluates node at most once per frame. slot identifies node. */
+    Vector evaluateShared(int slot, ValueNode node) {
+        Vector result = slot < sharedResults.length ? sharedResults[slot] : null;
+        if (result == null) {
+            result = node.evaluateFrame(this);
+            if (slot >= sharedResults.length) {
+                sharedResults = Arrays.copyOf(sharedResults, slot + 8);
+            }
+            sharedResults[slot] = result;
+        }
+        return result;
+    }
+}

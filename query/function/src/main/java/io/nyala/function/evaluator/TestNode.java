@@ -1,0 +1,46 @@
+package io.nyala.function.evaluator;
+
+import io.nyala.function.kernel.ValueTest;
+import io.nyala.function.kernel.Vectors;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+
+/** Applies a ValueTest to an operand. The result is NULL where the operand is. */
+final class TestNode implements ValueNode, FilterNode {
+    private final Operand operand;
+    private final ValueTest test;
+    private final RowBuffer buffer = new RowBuffer();
+
+    TestNode(Operand operand, ValueTest test) {
+        this.operand = operand;
+        this.test = test;
+    }
+
+    @Override
+    public int selectRows(Frame frame, int[] selectedRows) {
+        int rowCount = frame.getRowCount();
+        FlatVector column = operand.findBatchValues(frame);
+        if (column != null) {
+            return applyTest(column, frame.getRows(), rowCount, selectedRows);
+        }
+        int[] indexes = buffer.reserveRows(rowCount);
+        return frame.mapToRows(
+                indexes,
+                applyTest(operand.evaluateFlat(frame), RowRanges.getSequence(rowCount), rowCount, indexes),
+                selectedRows);
+    }
+
+    @Override
+    public Vector evaluateFrame(Frame frame) {
+        int rowCount = frame.getRowCount();
+        FlatVector values = operand.evaluateFlat(frame);
+        int[] indexes = buffer.reserveRows(rowCount);
+        int trueCount = applyTest(values, RowRanges.getSequence(rowCount), rowCount, indexes);
+        return Selections.toBooleans(indexes, trueCount, values.nulls(), rowCount);
+    }
+
+    private int applyTest(FlatVector values, int[] rows, int rowCount, int[] selectedRows) {
+        return Vectors.removeNulls(values.nulls(), selectedRows, test.selectRows(values, rows, rowCount, selectedRows));
+    }
+}

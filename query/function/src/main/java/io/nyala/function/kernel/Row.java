@@ -1,0 +1,153 @@
+package io.nyala.function.kernel;
+
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.datetime.TimeZone;
+import io.nyala.function.text.ValueText;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Interval;
+import io.nyala.vector.LongVector;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The arguments of a call for one row. A getter other than findValue requires that its argument is not NULL. */
+public final class Row {
+    private final CallSite site;
+    private final DataType[] types;
+    private final @Nullable Object[] literals;
+    private FlatVector[] vectors = new FlatVector[0];
+    private int rowIndex;
+    private @Nullable Object cachedKey;
+    private @Nullable Object cachedValue;
+
+    public Row(CallSite site) {
+        this.site = site;
+        types = CallSite.getTypes(site.arguments()).toArray(new DataType[0]);
+        literals = new Object[types.length];
+        for (int index = 0; index < types.length; index++) {
+            literals[index] = site.findLiteral(index);
+        }
+    }
+
+    public int getCount() {
+        return types.length;
+    }
+
+    public DataType getType(int argumentIndex) {
+        return types[argumentIndex];
+    }
+
+    public DataType getResultType() {
+        return site.resultType();
+    }
+
+    public EvaluationContext getContext() {
+        return site.context();
+    }
+
+    public TimeZone getSessionZone() {
+        return TimeZone.of(site.context().zone());
+    }
+
+    /** Returns the session's zone for a timestamptz argument, and UTC for any other. */
+    public TimeZone getZone(int argumentIndex) {
+        return site.getZone(argumentIndex);
+    }
+
+    /** Returns null for NULL, and for an optional argument that is absent. */
+    public @Nullable Object findValue(int argumentIndex) {
+        if (argumentIndex >= types.length) {
+            return null;
+        }
+        Object literal = literals[argumentIndex];
+        return literal != null ? literal : vectors[argumentIndex].getValue(types[argumentIndex], rowIndex);
+    }
+
+    /** Returns all arguments, with null for NULL. */
+    public List<Object> getValues() {
+        List<Object> values = new ArrayList<>(types.length);
+        for (int index = 0; index < types.length; index++) {
+            values.add(findValue(index));
+        }
+        return values;
+    }
+
+    public Object getValue(int argumentIndex) {
+        return requireNonNull(findValue(argumentIndex));
+    }
+
+    public long getLong(int argumentIndex) {
+        return ((LongVector) vectors[argumentIndex]).values()[rowIndex];
+    }
+
+    public int getInt(int argumentIndex) {
+        return (int) getLong(argumentIndex);
+    }
+
+    public int getInt(int argumentIndex, int defaultValue) {
+        return argumentIndex < types.length ? getInt(argumentIndex) : defaultValue;
+    }
+
+    public boolean getBoolean(int argumentIndex) {
+        return getLong(argumentIndex) != 0;
+    }
+
+    public double getDouble(int argumentIndex) {
+        return ((DoubleVector) vectors[argumentIndex]).values()[rowIndex];
+    }
+
+    public String getString(int argumentIndex) {
+        return (String) getValue(argumentIndex);
+    }
+
+    public String getString(int argumentIndex, String defaultValue) {
+        return argumentIndex < types.length ? getString(argumentIndex) : defaultValue;
+    }
+
+    /** Returns the text output of an argument of any type. */
+    public String formatValue(int argumentIndex) {
+        return ValueText.formatValue(types[argumentIndex], getValue(argumentIndex), site.context());
+    }
+
+    /** Returns a copy of the bytes of a text or bytea argument. */
+    public byte[] getBytes(int argumentIndex) {
+        BytesVector vector = (BytesVector) vectors[argumentIndex];
+        int start = vector.starts()[rowIndex];
+        return Arrays.copyOfRange(vector.data(), start, start + vector.lengths()[rowIndex]);
+    }
+
+    public BigDecimal getNumeric(int argumentIndex) {
+        return (BigDecimal) getValue(argumentIndex);
+    }
+
+    public Interval getInterval(int argumentIndex) {
+        return (Interval) getValue(argumentIndex);
+    }
+
+    public List<?> getList(int argumentIndex) {
+        return (List<?>) getValue(argumentIndex);
+    }
+
+    /** Returns compiler's result for key, reusing that of the previous row if its key was equal. One use per function. */
+    @SuppressWarnings("unchecked") // One call site always passes the same compiler.
+    public <K, V> V compileCached(K key, Function<K, V> compiler) {
+        if (cachedValue == null || !key.equals(cachedKey)) {
+            cachedValue = compiler.apply(key);
+            cachedKey = key;
+        }
+        return (V) cachedValue;
+    }
+
+    public void setPosition(FlatVector[] newVectors, int newRowIndex) {
+        vectors = newVectors;
+        rowIndex = newRowIndex;
+    }
+}

@@ -1,0 +1,156 @@
+package io.nyala.function.kernel;
+
+import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
+import static io.nyala.common.SqlState.SUBSTRING_ERROR;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.text.Utf8;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.FlatVector;
+import org.jspecify.annotations.Nullable;
+
+/** String functions whose result is a range of their first argument. They copy no bytes. */
+public final class SliceKernels {
+    private SliceKernels() {}
+
+    /** substring(text, start [, count]), in characters. */
+    public static BytesVector extractSubstrings(FlatVector[] arguments, int rowCount) {
+        BytesVector input = (BytesVector) arguments[0];
+        long[] positions = Vectors.getLongs(arguments[1]);
+        long[] counts = arguments.length > 2 ? Vectors.getLongs(arguments[2]) : null;
+        BytesVector result = allocateResult(arguments, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            int end = input.starts()[row] + input.lengths()[row];
+            int start = Utf8.skipCharacters(input.data(), input.starts()[row], end, positions[row] - 1);
+            if (counts != null) {
+                if (counts[row] < 0 && !result.isNull(row)) {
+                    throw new NyalaException(SUBSTRING_ERROR, "negative substring length not allowed");
+                }
+                end = Utf8.skipCharacters(input.data(), start, end, counts[row] + Math.min(0, positions[row] - 1));
+            }
+            setRange(result, row, start, end);
+        }
+        return result;
+    }
+
+    /** left(text, count) or right(text, count). A negative count removes characters from the other side. */
+    public static BytesVector extractSides(FlatVector[] arguments, int rowCount, boolean keepsLeft) {
+        BytesVector input = (BytesVector) arguments[0];
+        long[] counts = Vectors.getLongs(arguments[1]);
+        BytesVector result = allocateResult(arguments, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            int start = input.starts()[row];
+            int end = start + input.lengths()[row];
+            int boundary = keepsLeft == (counts[row] >= 0)
+                    ? Utf8.skipCharacters(input.data(), start, end, Math.abs(counts[row]))
+                    : Math.max(start, Utf8.skipCharactersBackward(input.data(), start, end, Math.abs(counts[row])));
+            setRange(result, row, keepsLeft ? start : boundary, keepsLeft ? boundary : end);
+        }
+        return result;
+    }
+
+    /** Removes the characters of the second argument, or spaces if there is none. */
+    public static BytesVector trimCharacters(
+            FlatVector[] arguments, int rowCount, boolean trimsLeft, boolean trimsRight) {
+        BytesVector input = (BytesVector) arguments[0];
+        BytesVector sets = arguments.length > 1 ? (BytesVector) arguments[1] : null;
+        BytesVector result = allocateResult(arguments, rowCount);
+        byte[] data = input.data();
+        for (int row = 0; row < rowCount; row++) {
+            if (result.isNull(row)) {
+                continue;
+            }
+            int start = input.starts()[row];
+            int end = start + input.lengths()[row];
+            while (trimsLeft && start < end && isInSet(data, start, sets, row)) {
+                start += Utf8.getCharacterLength(data[start]);
+            }
+            while (trimsRight && start < end) {
+                int lastCharacter = Utf8.skipCharactersBackward(data, start, end, 1);
+                if (!isInSet(data, lastCharacter, sets, row)) {
+                    break;
+                }
+                end = lastCharacter;
+            }
+            setRange(result, row, start, end);
+        }
+        return result;
+    }
+
+    /** split_part(text, delimiter, position). A negative position counts from the end. */
+    public static BytesVector extractFields(FlatVector[] arguments, int rowCount) {
+        BytesVector input = (BytesVector) arguments[0];
+        BytesVector delimiters = (BytesVector) arguments[1];
+        BytesVector result = allocateResult(arguments, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            long position = Vectors.getLongs(arguments[2])[row];
+            if (result.isNull(row)) {
+                continue;
+            }
+            if (position == 0) {
+                throw new NyalaException(INVALID_PARAMETER_VALUE, "field position must not be zero");
+            }
+            int start = input.starts()[row];
+            int end = start + input.lengths()[row];
+            if (position < 0) {
+                position += 2 + countDelimiters(input.data(), start, end, delimiters, row);
+            }
+            int fieldEnd = findDelimiter(input.data(), start, end, delimiters, row);
+            for (; position > 1 && fieldEnd >= 0; position--) {
+                start = fieldEnd + delimiters.lengths()[row];
+                fieldEnd = findDelimiter(input.data(), start, end, delimiters, row);
+            }
+            if (position == 1) {
+                setRange(result, row, start, fieldEnd < 0 ? end : fieldEnd);
+            }
+        }
+        return result;
+    }
+
+    /** Returns the index of the first occurrence of the entry of delimiters at row, or -1 if it is empty or absent. */
+    static int findDelimiter(byte[] data, int start, int end, BytesVector delimiters, int row) {
+        int length = delimiters.lengths()[row];
+        return length == 0
+                ? -1
+                : Utf8.findBytes(data, start, end, delimiters.data(), delimiters.starts()[row], length);
+    }
+
+    private static int countDelimiters(byte[] data, int start, int end, BytesVector delimiters, int row) {
+        int count = 0;
+        for (int index = findDelimiter(data, start, end, delimiters, row);
+                index >= 0;
+                index = findDelimiter(data, index + delimiters.lengths()[row], end, delimiters, row)) {
+            count++;
+        }
+        return count;
+    }
+
+    private static boolean isInSet(byte[] data, int index, @Nullable BytesVector sets, int row) {
+        if (sets == null) {
+            return data[index] == ' ';
+        }
+        int setStart = sets.starts()[row];
+        return Utf8.findBytes(
+                        sets.data(),
+                        setStart,
+                        setStart + sets.lengths()[row],
+                        data,
+                        index,
+                        Utf8.getCharacterLength(data[index]))
+                >= 0;
+    }
+
+    private static BytesVector allocateResult(FlatVector[] arguments, int rowCount) {
+        return new BytesVector(
+                ((BytesVector) arguments[0]).data(),
+                new int[rowCount],
+                new int[rowCount],
+                Vectors.mergeNulls(arguments, rowCount),
+                rowCount);
+    }
+
+    private static void setRange(BytesVector result, int row, int start, int end) {
+        result.starts()[row] = start;
+        result.lengths()[row] = end - start;
+    }
+}

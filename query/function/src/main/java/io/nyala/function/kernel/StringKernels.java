@@ -1,0 +1,159 @@
+package io.nyala.function.kernel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.nyala.function.text.Utf8;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
+import java.util.Arrays;
+
+/** String functions on UTF-8 bytes that measure or copy their arguments. */
+public final class StringKernels {
+    private StringKernels() {}
+
+    public static LongVector countCharacters(FlatVector[] arguments, int rowCount) {
+        BytesVector input = (BytesVector) arguments[0];
+        long[] result = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            result[row] =
+                    Utf8.countCharacters(input.data(), input.starts()[row], input.starts()[row] + input.lengths()[row]);
+        }
+        return new LongVector(result, input.nulls(), rowCount);
+    }
+
+    public static LongVector countBytes(FlatVector[] arguments, int rowCount) {
+        BytesVector input = (BytesVector) arguments[0];
+        long[] result = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            result[row] = input.lengths()[row];
+        }
+        return new LongVector(result, input.nulls(), rowCount);
+    }
+
+    /** Returns the 1-based character position of the second argument in the first, or 0. */
+    public static LongVector findPositions(FlatVector[] arguments, int rowCount) {
+        BytesVector input = (BytesVector) arguments[0];
+        BytesVector needles = (BytesVector) arguments[1];
+        long[] result = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            int start = input.starts()[row];
+            int index = Utf8.findBytes(
+                    input.data(),
+                    start,
+                    start + input.lengths()[row],
+                    needles.data(),
+                    needles.starts()[row],
+                    needles.lengths()[row]);
+            result[row] = index < 0 ? 0 : Utf8.countCharacters(input.data(), start, index) + 1;
+        }
+        return new LongVector(result, Vectors.mergeNulls(arguments, rowCount), rowCount);
+    }
+
+    public static LongVector testPrefixes(FlatVector[] arguments, int rowCount) {
+        BytesVector input = (BytesVector) arguments[0];
+        BytesVector prefixes = (BytesVector) arguments[1];
+        long[] result = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            int start = input.starts()[row];
+            int prefixStart = prefixes.starts()[row];
+            int length = prefixes.lengths()[row];
+            boolean isPrefix = length <= input.lengths()[row]
+                    && Arrays.equals(
+                            input.data(), start, start + length, prefixes.data(), prefixStart, prefixStart + length);
+            result[row] = isPrefix ? 1 : 0;
+        }
+        return new LongVector(result, Vectors.mergeNulls(arguments, rowCount), rowCount);
+    }
+
+    /** Concatenates all arguments. A NULL argument makes the result NULL if isStrict, and is skipped otherwise. */
+    public static BytesVector concatenateValues(FlatVector[] arguments, int rowCount, boolean isStrict) {
+        int[] lengths = new int[rowCount];
+        long totalLength = 0;
+        for (FlatVector argument : arguments) {
+            int[] argumentLengths = ((BytesVector) argument).lengths();
+            for (int row = 0; row < rowCount; row++) {
+                int length = argument.isNull(row) ? 0 : argumentLengths[row];
+                lengths[row] = ValueLimits.checkTextLength((long) lengths[row] + length);
+                totalLength += length;
+            }
+        }
+        byte[] data = allocateData(totalLength, arguments);
+        int[] starts = new int[rowCount];
+        int end = 0;
+        for (int row = 0; row < rowCount; row++) {
+            starts[row] = end;
+            for (FlatVector argument : arguments) {
+                BytesVector bytes = (BytesVector) argument;
+                int length = bytes.isNull(row) ? 0 : bytes.lengths()[row];
+                System.arraycopy(bytes.data(), bytes.starts()[row], data, end, length);
+                end += length;
+            }
+        }
+        return new BytesVector(
+                data, starts, lengths, isStrict ? Vectors.mergeNulls(arguments, rowCount) : null, rowCount);
+    }
+
+    /** Maps each code point to one code point, as PostgreSQL does. */
+    public static FlatVector convertCase(FlatVector[] arguments, int rowCount, boolean toUpper) {
+        BytesVector input = (BytesVector) arguments[0];
+        long totalLength = 0;
+        for (int row = 0; row < rowCount; row++) {
+            totalLength += input.lengths()[row];
+        }
+        byte[] data = allocateData(totalLength + Long.BYTES, arguments);
+        int[] starts = new int[rowCount];
+        int[] lengths = new int[rowCount];
+        int end = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int start = input.starts()[row];
+            starts[row] = end;
+            lengths[row] = input.lengths()[row];
+            if (!Utf8.convertAsciiCase(input.data(), start, start + lengths[row], toUpper, data, end)) {
+                int[] characters = input.getString(row)
+                        .codePoints()
+                        .map(toUpper ? Character::toUpperCase : Character::toLowerCase)
+                        .toArray();
+                byte[] bytes = new String(characters, 0, characters.length).getBytes(UTF_8);
+                totalLength += bytes.length - lengths[row];
+                if (totalLength + Long.BYTES > data.length) {
+                    data = Arrays.copyOf(data, Math.toIntExact(totalLength + totalLength / 4 + Long.BYTES));
+                }
+                System.arraycopy(bytes, 0, data, end, bytes.length);
+                lengths[row] = bytes.length;
+            }
+            end += lengths[row];
+        }
+        return new BytesVector(data, starts, lengths, input.nulls(), rowCount);
+    }
+
+    /** replace(text, from, to). */
+    public static BytesVector replaceOccurrences(FlatVector[] arguments, int rowCount) {
+        BytesVector input = (BytesVector) arguments[0];
+        BytesVector targets = (BytesVector) arguments[1];
+        BytesVector replacements = (BytesVector) arguments[2];
+        boolean[] nulls = Vectors.mergeNulls(arguments, rowCount);
+        TextColumnWriter output = new TextColumnWriter(rowCount, arguments);
+        for (int row = 0; row < rowCount; row++) {
+            int start = input.starts()[row];
+            int end = nulls != null && nulls[row] ? start : start + input.lengths()[row];
+            for (int index;
+                    (index = SliceKernels.findDelimiter(input.data(), start, end, targets, row)) >= 0;
+                    start = index + targets.lengths()[row]) {
+                output.appendBytes(input.data(), start, index - start);
+                output.appendBytes(
+                        replacements.data(),
+                        replacements.starts()[row],
+                        replacements.lengths()[row]);
+            }
+            output.appendBytes(input.data(), start, end - start);
+            output.finishRow();
+        }
+        return output.buildVector(nulls);
+    }
+
+    private static byte[] allocateData(long length, FlatVector[] arguments) {
+        ValueLimits.checkBatchBytes(length, arguments);
+        return new byte[Math.toIntExact(length)];
+    }
+}

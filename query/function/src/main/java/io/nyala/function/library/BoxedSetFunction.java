@@ -1,0 +1,67 @@
+package io.nyala.function.library;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SetFunction;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.CallSite;
+import io.nyala.function.kernel.Row;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Vector;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+
+/** A strict set-returning function that iterates over boxed rows. A row of several columns is a List. */
+record BoxedSetFunction(
+        List<DataType> argumentTypes,
+        List<String> outputNames,
+        List<DataType> outputTypes,
+        boolean isStrict,
+        Function<Row, Iterator<?>> generator)
+        implements SetFunction {
+    /** Returns the factory of a strict function with one column. */
+    static Function<List<DataType>, SetFunction> createFactory(
+            String name, Function<List<DataType>, DataType> outputTypeRule, Function<Row, Iterator<?>> generator) {
+        return types ->
+                new BoxedSetFunction(types, List.of(name), List.of(outputTypeRule.apply(types)), true, generator);
+    }
+
+    @Override
+    public List<String> getOutputNames() {
+        return outputNames;
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+        return outputTypes;
+    }
+
+    @Override
+    public Cursor openCursor(Vector[] arguments, int row, EvaluationContext context) {
+        List<Expression> literals = new ArrayList<>(arguments.length);
+        FlatVector[] values = new FlatVector[arguments.length];
+        for (int index = 0; index < arguments.length; index++) {
+            if (isStrict && arguments[index].isNull(row)) {
+                return (_, _) -> 0;
+            }
+            values[index] = arguments[index].gatherRows(new int[] {row}, 1).toFlat();
+            literals.add(new Literal(null, argumentTypes.get(index)));
+        }
+        Row call = new Row(new CallSite(literals, outputTypes.getFirst(), context));
+        call.setPosition(values, 0);
+        Iterator<?> rows = generator.apply(call);
+        return (outputs, maxRowCount) -> {
+            int rowCount = 0;
+            for (; rowCount < maxRowCount && rows.hasNext(); rowCount++) {
+                Object next = rows.next();
+                for (int column = 0; column < outputs.length; column++) {
+                    outputs[column].appendValue(outputs.length == 1 ? next : ((List<?>) next).get(column));
+                }
+            }
+            return rowCount;
+        };
+    }
+}

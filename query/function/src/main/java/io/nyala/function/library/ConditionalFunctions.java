@@ -1,0 +1,104 @@
+package io.nyala.function.library;
+
+import io.nyala.function.CoercionContext;
+import io.nyala.function.cast.Coercions;
+import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.cast.TypeCategory;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Case;
+import io.nyala.function.expression.Expression.Coalesce;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.ComparisonKernels;
+import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.registry.Declarations;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.VectorBuilder;
+import java.util.Collections;
+import java.util.List;
+
+/** Functions that choose among their arguments. */
+final class ConditionalFunctions {
+    static final Declarations FUNCTIONS = new Declarations();
+
+    static {
+        FUNCTIONS
+                .declare("coalesce(T...) T", "The first argument that is not NULL. Later arguments are not evaluated.")
+                .rewriteCall(arguments ->
+                        new Coalesce(arguments, arguments.getFirst().type()));
+        FUNCTIONS
+                .declare(
+                        "nullif(anycomparable, anycomparable) any",
+                        "NULL if the arguments are equal, and otherwise the first.")
+                .rewriteCall(arguments -> buildNullIf(arguments.get(0), arguments.get(1)));
+        FUNCTIONS
+                .declare("greatest(T...) T", "The largest argument that is not NULL.")
+                .acceptNulls()
+                .markInfallible()
+                .bindKernel(site -> bindExtreme(site.resultType(), ComparisonOperator.GREATER));
+        FUNCTIONS
+                .declare("least(T...) T", "The smallest argument that is not NULL.")
+                .acceptNulls()
+                .markInfallible()
+                .bindKernel(site -> bindExtreme(site.resultType(), ComparisonOperator.LESS));
+        FUNCTIONS
+                .declare("num_nulls(any...) int4", "The number of arguments that are NULL.")
+                .acceptNulls()
+                .evaluateRows(row -> Collections.frequency(row.getValues(), null));
+        FUNCTIONS
+                .declare("num_nonnulls(any...) int4", "The number of arguments that are not NULL.")
+                .acceptNulls()
+                .evaluateRows(row -> row.getCount() - Collections.frequency(row.getValues(), null));
+    }
+
+    private ConditionalFunctions() {}
+
+    /** The result has the type of the left operand of the equality operator that PostgreSQL would choose. */
+    private static Expression buildNullIf(Expression value, Expression other) {
+        Comparison equality = (Comparison) Coercions.buildComparison(ComparisonOperator.EQUAL, value, other);
+        TypeKind kind = value.type().kind();
+        TypeKind comparedKind = equality.left().type().kind();
+        boolean keepsType = kind == comparedKind
+                || kind.isFloatingPoint()
+                || TypeCategory.of(kind) == TypeCategory.DATETIME
+                || (kind.isInteger() && comparedKind.isInteger());
+        Expression result = keepsType
+                ? value
+                : Coercions.coerceToKind(
+                        value, CommonTypes.removeModifiers(equality.left().type()), CoercionContext.IMPLICIT);
+        return new Case(List.of(equality), List.of(new Literal(null, result.type())), result, result.type());
+    }
+
+    private static ScalarKernel bindExtreme(DataType type, ComparisonOperator operator) {
+        return (arguments, rowCount) -> {
+            FlatVector best = arguments[0];
+            for (int index = 1; index < arguments.length; index++) {
+                best = chooseValues(type, operator, arguments[index], best, rowCount);
+            }
+            return best;
+        };
+    }
+
+    /** Returns candidates where "candidates operator best" is true or best is NULL, and best elsewhere. */
+    private static FlatVector chooseValues(
+            DataType type, ComparisonOperator operator, FlatVector candidates, FlatVector best, int rowCount) {
+        int[] winningRows = new int[rowCount];
+        int winningCount = ComparisonKernels.selectRows(
+                operator, candidates, best, RowRanges.getSequence(rowCount), rowCount, winningRows);
+        int[] sourceRows = new int[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            sourceRows[row] = best.isNull(row) ? rowCount + row : row;
+        }
+        for (int index = 0; index < winningCount; index++) {
+            sourceRows[winningRows[index]] = rowCount + winningRows[index];
+        }
+        VectorBuilder both = VectorBuilder.create(type, 2 * rowCount);
+        both.appendVector(best);
+        both.appendVector(candidates);
+        return both.build().gatherRows(sourceRows, rowCount);
+    }
+}

@@ -1,0 +1,162 @@
+package io.nyala.function.number;
+
+import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
+import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
+
+import io.nyala.common.NyalaException;
+import io.nyala.vector.DataType;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** The result types and the boxed arithmetic of numeric. A boxed numeric never has a negative scale. */
+public final class Decimals {
+    /** The limits of PostgreSQL's unconstrained numeric. */
+    public static final int MAX_INTEGER_DIGITS = 131_072;
+
+    public static final int MAX_SCALE = 16_383;
+    /** Inexact operations return at least MIN_SIGNIFICANT_DIGITS digits, and a scale of at most MAX_RESULT_SCALE. */
+    static final int MIN_SIGNIFICANT_DIGITS = 16;
+
+    static final int MAX_RESULT_SCALE = 1000;
+    /** A result whose type would exceed 38 digits stays fixed-scale only if this many integer digits remain. */
+    private static final int MIN_CAPPED_INTEGER_DIGITS = 26;
+
+    private static final long[] POWERS_OF_TEN = new long[DataType.MAX_LONG_PRECISION + 1];
+
+    static {
+        POWERS_OF_TEN[0] = 1;
+        for (int exponent = 1; exponent < POWERS_OF_TEN.length; exponent++) {
+            POWERS_OF_TEN[exponent] = POWERS_OF_TEN[exponent - 1] * 10;
+        }
+    }
+
+    private Decimals() {}
+
+    /** exponent is between 0 and 18. */
+    public static long getPowerOfTen(int exponent) {
+        return POWERS_OF_TEN[exponent];
+    }
+
+    /** Whether vectors of type hold unscaled integers. */
+    public static boolean isFixedPoint(DataType type) {
+        return type.isFixedNumeric() || type.kind().isInteger();
+    }
+
+    /** Returns the maximum digit count before the decimal point of a fixed-point type. */
+    public static int getIntegerDigits(DataType type) {
+        return switch (type.kind()) {
+            case SMALLINT -> 5;
+            case INTEGER -> 10;
+            case BIGINT -> 19;
+            default -> type.precision() - type.scale();
+        };
+    }
+
+    /** Returns numeric(p,s) with the given digits, or unconstrained numeric if p would exceed 38. */
+    public static DataType getExactType(int integerDigits, int scale) {
+        return integerDigits + scale > DataType.MAX_PRECISION
+                ? DataType.NUMERIC
+                : DataType.ofNumeric(Math.max(1, integerDigits + scale), scale);
+    }
+
+    /** Like getExactType, but prefers numeric(38,scale), on which a result beyond 38 digits is an error. */
+    public static DataType getArithmeticType(int integerDigits, int scale) {
+        return getExactType(
+                Math.min(integerDigits, Math.max(MIN_CAPPED_INTEGER_DIGITS, DataType.MAX_PRECISION - scale)), scale);
+    }
+
+    public static DataType getNarrowestType(BigDecimal value) {
+        return getExactType(Math.max(0, value.precision() - value.scale()), value.scale());
+    }
+
+    /** Returns the numeric type that holds all values of two integer or numeric types. */
+    public static DataType getCommonType(DataType left, DataType right) {
+        if (!isFixedPoint(left) || !isFixedPoint(right)) {
+            return DataType.NUMERIC;
+        }
+        return getExactType(
+                Math.max(getIntegerDigits(left), getIntegerDigits(right)), Math.max(left.scale(), right.scale()));
+    }
+
+    /** Rounds value to the scale of type, and checks that it fits. */
+    public static BigDecimal fitValue(BigDecimal value, DataType type) {
+        if (!type.isFixedNumeric()) {
+            return normalizeValue(value);
+        }
+        BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+        if (rounded.precision() > type.precision()) {
+            throw createOverflowError(type);
+        }
+        return rounded;
+    }
+
+    /** Checks the limits of unconstrained numeric, and removes a negative scale. */
+    public static BigDecimal normalizeValue(BigDecimal value) {
+        if (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS) {
+            throw createFormatOverflowError();
+        }
+        return value.setScale(Math.clamp(value.scale(), 0, MAX_SCALE), RoundingMode.HALF_UP);
+    }
+
+    public static BigDecimal convertDouble(double value, int significantDigits) {
+        if (!Double.isFinite(value)) {
+            throw createNonFiniteError();
+        }
+        return normalizeValue(
+                new BigDecimal(value, new MathContext(significantDigits, RoundingMode.HALF_EVEN)).stripTrailingZeros());
+    }
+
+    public static BigDecimal divideValues(BigDecimal dividend, BigDecimal divisor) {
+        return dividend.divide(checkDivisor(divisor), getQuotientScale(dividend, divisor), RoundingMode.HALF_UP);
+    }
+
+    public static BigDecimal getRemainder(BigDecimal dividend, BigDecimal divisor) {
+        return dividend.subtract(
+                dividend.divide(checkDivisor(divisor), 0, RoundingMode.DOWN).multiply(divisor));
+    }
+
+    public static BigDecimal checkDivisor(BigDecimal divisor) {
+        if (divisor.signum() == 0) {
+            throw Integers.createDivisionByZeroError();
+        }
+        return divisor;
+    }
+
+    /** Returns PostgreSQL's scale of a quotient, which it estimates from the operands' leading base-10000 digits. */
+    public static int getQuotientScale(BigDecimal dividend, BigDecimal divisor) {
+        int quotientWeight = getWeight(dividend)
+                - getWeight(divisor)
+                - (getLeadingDigit(dividend) <= getLeadingDigit(divisor) ? 1 : 0);
+        return chooseResultScale(quotientWeight * 4, Math.max(dividend.scale(), divisor.scale()));
+    }
+
+    public static NyalaException createOverflowError(DataType type) {
+        return new NyalaException(
+                NUMERIC_VALUE_OUT_OF_RANGE,
+                "numeric field overflow: a value of type " + type + " must round to an absolute value less than 10^"
+                        + getIntegerDigits(type));
+    }
+
+    public static NyalaException createFormatOverflowError() {
+        return new NyalaException(NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format");
+    }
+
+    public static NyalaException createNonFiniteError() {
+        return new NyalaException(FEATURE_NOT_SUPPORTED, "NaN and infinity are not supported for type numeric");
+    }
+
+    /** Returns the scale of an inexact result whose leading digit has about the given decimal exponent. */
+    static int chooseResultScale(int decimalExponent, int operandScale) {
+        return Math.clamp(Math.max(MIN_SIGNIFICANT_DIGITS - decimalExponent, operandScale), 0, MAX_RESULT_SCALE);
+    }
+
+    /** Returns the exponent of the leading base-10000 digit. */
+    static int getWeight(BigDecimal value) {
+        return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, 4);
+    }
+
+    private static int getLeadingDigit(BigDecimal value) {
+        return Math.abs(value.scaleByPowerOfTen(-4 * getWeight(value)).intValue());
+    }
+}

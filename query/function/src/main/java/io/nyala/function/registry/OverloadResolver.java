@@ -1,0 +1,189 @@
+package io.nyala.function.registry;
+
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.CoercionContext;
+import io.nyala.function.cast.Coercions;
+import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.cast.TypeCategory;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.kernel.CallSite;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses among the overloads of a name by the rules of the "Type Conversion" chapter of PostgreSQL's manual. */
+public final class OverloadResolver {
+    private OverloadResolver() {}
+
+    /** Returns the best overloads: none if no overload applies, and several if the call is ambiguous. */
+    public static List<Overload> findBestOverloads(
+            List<Overload> overloads, List<Expression> arguments, boolean isOperator) {
+        List<DataType> types = CallSite.getTypes(arguments);
+        List<Overload> candidates = new ArrayList<>();
+        for (Overload overload : overloads) {
+            if (isApplicable(overload, arguments)) {
+                candidates.add(overload);
+            }
+        }
+        if (isOperator && types.size() == 2 && isUnknown(types.get(0)) != isUnknown(types.get(1))) {
+            DataType knownType = types.get(isUnknown(types.get(0)) ? 1 : 0);
+            candidates =
+                    keepBest(candidates, overload -> countMatches(overload, List.of(knownType, knownType), false) / 2);
+        }
+        candidates = keepBest(candidates, overload -> countMatches(overload, types, false));
+        candidates = keepBest(candidates, overload -> countMatches(overload, types, true));
+        return candidates.size() > 1 ? resolveUnknownArguments(candidates, types) : candidates;
+    }
+
+    /** Returns the overload that a resolved call refers to. */
+    public static Overload getResolvedOverload(List<Overload> overloads, String name, List<DataType> argumentTypes) {
+        for (Overload overload : overloads) {
+            if (overload.matchesTypes(argumentTypes)) {
+                return overload;
+            }
+        }
+        throw new IllegalArgumentException("no overload of " + name + " has the parameter types " + argumentTypes);
+    }
+
+    /** Coerces arguments to the parameters of overload and builds the call. */
+    public static Expression buildCall(Overload overload, List<Expression> arguments) {
+        DataType elementType = requireNonNull(findElementType(overload, arguments));
+        List<Expression> coercedArguments = new ArrayList<>(arguments.size());
+        for (int index = 0; index < arguments.size(); index++) {
+            coercedArguments.add(coerceArgument(arguments.get(index), overload.getParameter(index), elementType));
+        }
+        return overload.declaration()
+                .buildCall(
+                        overload.name(),
+                        List.copyOf(coercedArguments),
+                        instantiatePattern(overload.result(), elementType));
+    }
+
+    private static Expression coerceArgument(Expression argument, TypePattern parameter, DataType elementType) {
+        return switch (parameter.form()) {
+            case EXACT ->
+                parameter.matchesExactly(argument.type())
+                        ? argument
+                        : Coercions.coerceToKind(argument, parameter.type(), CoercionContext.IMPLICIT);
+            case UNRESOLVED -> argument;
+            case ANY, NON_ARRAY -> Coercions.resolveUnknown(argument);
+            case ELEMENT, ARRAY ->
+                Coercions.coerceExpression(
+                        argument, instantiatePattern(parameter, elementType), CoercionContext.IMPLICIT);
+        };
+    }
+
+    private static DataType instantiatePattern(TypePattern pattern, DataType elementType) {
+        return switch (pattern.form()) {
+            case ELEMENT -> elementType;
+            case ARRAY -> CommonTypes.getArrayType(elementType);
+            default -> pattern.type();
+        };
+    }
+
+    private static boolean isApplicable(Overload overload, List<Expression> arguments) {
+        if (!overload.acceptsArgumentCount(arguments.size())) {
+            return false;
+        }
+        for (int index = 0; index < arguments.size(); index++) {
+            if (!overload.getParameter(index).acceptsType(arguments.get(index).type())) {
+                return false;
+            }
+        }
+        return findElementType(overload, arguments) != null;
+    }
+
+    /** Returns the type T of a call, or null if its arguments have no common type. */
+    private static @Nullable DataType findElementType(Overload overload, List<Expression> arguments) {
+        List<Expression> elements = new ArrayList<>();
+        boolean hasArrayParameter = false;
+        for (int index = 0; index < arguments.size(); index++) {
+            Expression argument = arguments.get(index);
+            TypePattern.Form form = overload.getParameter(index).form();
+            hasArrayParameter |= form == TypePattern.Form.ARRAY;
+            if (form == TypePattern.Form.ELEMENT) {
+                elements.add(argument);
+            } else if (form == TypePattern.Form.ARRAY && !isUnknown(argument.type())) {
+                elements.add(new Column(0, "element", argument.type().getElementType()));
+            }
+        }
+        DataType type = CommonTypes.findCommonType(elements);
+        return type != null && hasArrayParameter && type.kind() == TypeKind.ARRAY ? null : type;
+    }
+
+    private static int countMatches(Overload overload, List<DataType> types, boolean countsPreferredTypes) {
+        int matchCount = 0;
+        for (int index = 0; index < types.size(); index++) {
+            TypePattern parameter = overload.getParameter(index);
+            TypeKind kind = parameter.type().kind();
+            boolean isPreferred = countsPreferredTypes
+                    && TypeCategory.isPreferred(kind)
+                    && TypeCategory.of(kind) == TypeCategory.of(types.get(index).kind());
+            matchCount += isPreferred || parameter.matchesExactly(types.get(index)) ? 1 : 0;
+        }
+        return matchCount;
+    }
+
+    private static List<Overload> resolveUnknownArguments(List<Overload> overloads, List<DataType> types) {
+        List<Overload> candidates = overloads;
+        for (int index = 0; index < types.size(); index++) {
+            if (isUnknown(types.get(index))) {
+                candidates = chooseCategory(candidates, index);
+            }
+        }
+        List<TypeKind> knownKinds = types.stream()
+                .map(DataType::kind)
+                .filter(kind -> kind != TypeKind.UNKNOWN)
+                .distinct()
+                .toList();
+        if (candidates.size() <= 1 || knownKinds.size() != 1) {
+            return candidates;
+        }
+        DataType knownType =
+                types.stream().filter(type -> !isUnknown(type)).findFirst().orElseThrow();
+        List<Expression> assumedArguments = Collections.nCopies(types.size(), new Column(0, "argument", knownType));
+        return keepBest(candidates, overload -> isApplicable(overload, assumedArguments) ? 1 : 0);
+    }
+
+    /** Keeps the candidates that take a string at argumentIndex, or else the preferred type of their one category. */
+    private static List<Overload> chooseCategory(List<Overload> overloads, int argumentIndex) {
+        Function<Overload, TypeKind> getKind =
+                overload -> overload.getParameter(argumentIndex).type().kind();
+        List<Overload> candidates =
+                keepBest(overloads, overload -> getKind.apply(overload).isCharacter() ? 1 : 0);
+        if (candidates.stream().map(getKind).map(TypeCategory::of).distinct().count() > 1) {
+            return candidates;
+        }
+        return keepBest(candidates, overload -> TypeCategory.isPreferred(getKind.apply(overload)) ? 1 : 0);
+    }
+
+    private static List<Overload> keepBest(List<Overload> candidates, ToIntFunction<Overload> scorer) {
+        if (candidates.size() <= 1) {
+            return candidates;
+        }
+        List<Overload> bestCandidates = new ArrayList<>();
+        int bestScore = 0;
+        for (Overload candidate : candidates) {
+            int score = scorer.applyAsInt(candidate);
+            if (score > bestScore) {
+                bestScore = score;
+                bestCandidates.clear();
+            }
+            if (score == bestScore) {
+                bestCandidates.add(candidate);
+            }
+        }
+        return bestCandidates;
+    }
+
+    private static boolean isUnknown(DataType type) {
+        return type.kind() == TypeKind.UNKNOWN;
+    }
+}

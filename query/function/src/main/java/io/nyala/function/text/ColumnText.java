@@ -1,0 +1,48 @@
+package io.nyala.function.text;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.kernel.TextColumnWriter;
+import io.nyala.function.kernel.Vectors;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.BytesVectorBuilder;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.PhysicalType;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.Vector;
+import java.time.ZoneOffset;
+
+/** The text output of whole vectors. */
+public final class ColumnText {
+    private ColumnText() {}
+
+    /** Whether formatVector avoids boxing for most vectors of type. */
+    public static boolean hasDirectFormat(DataType type) {
+        return type.getPhysicalType() != PhysicalType.OBJECT && LongWriters.findWriter(type, ZoneOffset.UTC) != null;
+    }
+
+    public static BytesVector formatVector(DataType type, Vector vector, EvaluationContext context) {
+        FlatVector values = vector.toFlat();
+        if (values instanceof BytesVector bytes && type.kind() != TypeKind.BYTEA && type.kind() != TypeKind.CHAR) {
+            return bytes;
+        }
+        long[] longs = Vectors.findLongs(values);
+        LongWriter writer = LongWriters.findWriter(type, context.zone());
+        if (longs != null && writer != null) {
+            TextColumnWriter output = new TextColumnWriter(values.size(), values);
+            for (int row = 0; row < values.size(); row++) {
+                if (!values.isNull(row)) {
+                    output.appendFormatted(writer, longs[row]);
+                }
+                output.finishRow();
+            }
+            return output.buildVector(values.nulls());
+        }
+        BytesVectorBuilder builder = new BytesVectorBuilder(DataType.TEXT, values.size());
+        for (int row = 0; row < values.size(); row++) {
+            Object value = values.getValue(type, row);
+            builder.appendValue(value == null ? null : ValueText.formatValue(type, value, context));
+        }
+        return builder.build();
+    }
+}

@@ -1,0 +1,138 @@
+package io.nyala.function.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Operations on ranges of valid UTF-8, eight bytes at a time where possible. An end index is exclusive. */
+public final class Utf8 {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private Utf8() {}
+
+    public static int countCharacters(byte[] data, int start, int end) {
+        int continuationCount = 0;
+        for (int index = start; index < end; index += Long.BYTES) {
+            long word = readPartialWord(data, index, end);
+            continuationCount += Long.bitCount(word & ~(word << 1) & HIGH_BITS);
+        }
+        return end - start - continuationCount;
+    }
+
+    /** Returns the index that follows characterCount characters from start, or end if there are fewer. */
+    public static int skipCharacters(byte[] data, int start, int end, long characterCount) {
+        int index = start;
+        long remainingCount = characterCount;
+        while (remainingCount > 0 && index < end) {
+            int asciiCount = Long.numberOfTrailingZeros(readPartialWord(data, index, end) & HIGH_BITS) >>> 3;
+            int step = (int) Math.min(asciiCount, remainingCount);
+            index += step > 0 ? step : getCharacterLength(data[index]);
+            remainingCount -= Math.max(step, 1);
+        }
+        return Math.min(index, end);
+    }
+
+    /** Returns the index of the first of the last characterCount characters, or start - 1 if there are fewer. */
+    public static int skipCharactersBackward(byte[] data, int start, int end, long characterCount) {
+        int index = end;
+        for (long remainingCount = characterCount; remainingCount > 0 && index >= start; ) {
+            index--;
+            remainingCount -= index >= start && isContinuation(data[index]) ? 0 : 1;
+        }
+        return index;
+    }
+
+    public static int getCharacterLength(byte firstByte) {
+        return Math.max(1, Integer.numberOfLeadingZeros(~(firstByte << 24)));
+    }
+
+    /** Returns the index of the first occurrence of a range of needle, or -1. */
+    public static int findBytes(byte[] data, int start, int end, byte[] needle, int needleStart, int needleLength) {
+        if (needleLength == 0) {
+            return start;
+        }
+        long firstBytes = LOW_BITS * (needle[needleStart] & 0xFF);
+        long lastBytes = LOW_BITS * (needle[needleStart + needleLength - 1] & 0xFF);
+        int lastStart = end - needleLength;
+        for (int index = start; index <= lastStart; index += Long.BYTES) {
+            long differences =
+                    (readWord(data, index) ^ firstBytes) | (readWord(data, index + needleLength - 1) ^ lastBytes);
+            for (long zeros = (differences - LOW_BITS) & ~differences & HIGH_BITS; zeros != 0; zeros &= zeros - 1) {
+                int candidate = index + (Long.numberOfTrailingZeros(zeros) >>> 3);
+                if (candidate > lastStart) {
+                    return -1;
+                }
+                if (Arrays.equals(
+                        data, candidate, candidate + needleLength, needle, needleStart, needleStart + needleLength)) {
+                    return candidate;
+                }
+            }
+        }
+        return -1;
+    }
+
+    /** Copies a range to output with the ASCII letters in one case. Returns false if the range is not all ASCII. */
+    public static boolean convertAsciiCase(
+            byte[] data, int start, int end, boolean toUpper, byte[] output, int outputStart) {
+        long firstLetters = LOW_BITS * (0x80 - (toUpper ? 'a' : 'A'));
+        long afterLetters = firstLetters - LOW_BITS * 26;
+        long allBytes = 0;
+        for (int index = start; index < end; index += Long.BYTES) {
+            long word = readPartialWord(data, index, end);
+            allBytes |= word;
+            long letters = (word + firstLetters) & ~(word + afterLetters) & HIGH_BITS;
+            WORDS.set(output, outputStart + index - start, word ^ (letters >>> 2));
+        }
+        return (allBytes & HIGH_BITS) == 0;
+    }
+
+    /** Returns a well-mixed hash that is the same in every process. */
+    public static long hashBytes(byte[] data, int start, int length) {
+        long hash = length;
+        for (int index = start; index < start + length; index += Long.BYTES) {
+            hash = mixBits(hash ^ readPartialWord(data, index, start + length)) + HASH_MULTIPLIER;
+        }
+        return hash;
+    }
+
+    /** Returns the longest prefix of text whose encoding has at most maxByteCount bytes. */
+    public static String truncateToBytes(String text, int maxByteCount) {
+        byte[] bytes = text.getBytes(UTF_8);
+        int end = Math.min(bytes.length, maxByteCount);
+        while (end < bytes.length && isContinuation(bytes[end])) {
+            end--;
+        }
+        return end == bytes.length ? text : new String(bytes, 0, end, UTF_8);
+    }
+
+    private static boolean isContinuation(byte value) {
+        return (value & 0xC0) == 0x80;
+    }
+
+    private static long mixBits(long value) {
+        return (value * HASH_MULTIPLIER) ^ Math.multiplyHigh(value, HASH_MULTIPLIER);
+    }
+
+    /** Bytes from end onward are zero. index is less than end. */
+    private static long readPartialWord(byte[] data, int index, int end) {
+        return readWord(data, index) & (-1L >>> (8 * Math.max(0, index + Long.BYTES - end)));
+    }
+
+    /** Bytes beyond the array are zero. */
+    private static long readWord(byte[] data, int index) {
+        if (index <= data.length - Long.BYTES) {
+            return (long) WORDS.get(data, index);
+        }
+        long word = 0;
+        for (int offset = data.length - 1; offset >= index; offset--) {
+            word = word << 8 | (data[offset] & 0xFF);
+        }
+        return word;
+    }
+}
