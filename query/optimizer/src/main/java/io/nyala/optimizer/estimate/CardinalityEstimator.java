@@ -1,0 +1,242 @@
+package io.nyala.optimizer.estimate;
+
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.metadata.TableStatistics;
+import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.partition.PrunedScan;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RecursiveUnion;
+import io.nyala.plan.PlanNode.RemoteSource;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.Sort;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanNode.TableWrite;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.PlanNode.Unary;
+import io.nyala.plan.PlanNode.UnionAll;
+import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.plan.PlanNode.Values;
+import io.nyala.plan.PlanNode.VirtualScan;
+import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.PlanNode.WorkTableScan;
+import io.nyala.plan.WindowCall;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Interval;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Estimates the output of plan nodes from pruned file lists and column statistics. Results are cached by node identity. */
+public final class CardinalityEstimator {
+    private static final double DEFAULT_SET_SIZE = 10;
+    private static final double DEFAULT_ITERATION_COUNT = 10;
+
+    private final PartitionPruner pruner;
+    private final Map<PlanNode, Estimate> estimates = new IdentityHashMap<>();
+
+    public CardinalityEstimator(PartitionPruner pruner) {
+        this.pruner = pruner;
+    }
+
+    public Estimate estimateNode(PlanNode node) {
+        Estimate estimate = estimates.get(node);
+        if (estimate == null) {
+            ColumnEstimates columns = new ColumnEstimates();
+            double rowCount = estimateRowCount(node, columns);
+            estimate = new Estimate(rowCount, Estimate.estimateRowBytes(node.getOutputColumns()), columns);
+            estimates.put(node, estimate);
+        }
+        return estimate;
+    }
+
+    /** Returns the row count of node, and adds its outputs to columns. */
+    private double estimateRowCount(PlanNode node, ColumnEstimates columns) {
+        return switch (node) {
+            case TableScan scan -> estimateScan(scan, columns);
+            case Unary unary -> estimateUnary(unary, columns);
+            case Join join -> estimateJoin(join, columns);
+            case UnionAll union -> estimateUnion(union, columns);
+            case VirtualScan scan -> addUnknown(node, scan.table().estimateRowCount(), columns);
+            case Values values -> addUnknown(node, values.rows().size(), columns);
+            case RecursiveUnion union ->
+                addUnknown(node, estimateNode(union.anchor()).rowCount() * DEFAULT_ITERATION_COUNT, columns);
+            case WorkTableScan _, RemoteSource _, DependentJoin _ -> addUnknown(node, DEFAULT_SET_SIZE, columns);
+        };
+    }
+
+    private static double addUnknown(PlanNode node, double rowCount, ColumnEstimates columns) {
+        columns.addUnknown(node.getOutputColumns(), rowCount);
+        return rowCount;
+    }
+
+    private double estimateScan(TableScan scan, ColumnEstimates columns) {
+        PrunedScan pruned = pruner.pruneScan(scan);
+        TableStatistics statistics = pruned.getTable().getStatistics();
+        ColumnSource source = new ColumnSource((double) statistics.rowCount());
+        for (ScanColumn column : scan.columns()) {
+            ColumnEstimate estimate = ColumnEstimate.fromStatistics(
+                    column.column().type(), statistics.columnsById().get(column.tableColumnId()), source);
+            columns.putEstimate(column.column(), estimate);
+        }
+        FilterSelectivity.applyConjuncts(pruned.getKeyConjuncts(), columns);
+        for (ScanColumn column : scan.columns()) {
+            if (column.partitionKeyIndex() >= 0) {
+                columns.putEstimate(
+                        column.column(),
+                        columns.estimateExpression(column.column()).restrictDomain(pruned.getFileCount()));
+            }
+        }
+        double selectivity = FilterSelectivity.applyConjuncts(pruned.getRowConjuncts(scan), columns);
+        source.filteredRowCount = Math.max(1, (double) pruned.getRowCount() * selectivity);
+        return source.filteredRowCount;
+    }
+
+    private double estimateUnary(Unary node, ColumnEstimates columns) {
+        Estimate input = estimateNode(node.input());
+        double rowCount = input.rowCount();
+        if (!(node instanceof Project)) {
+            columns.addAll(input.columns());
+        }
+        switch (node) {
+            case Filter filter ->
+                rowCount *= FilterSelectivity.applyConjuncts(splitConjuncts(filter.condition()), columns);
+            case Project project ->
+                Plans.getAssignments(project)
+                        .forEach((output, value) ->
+                                columns.putEstimate(output, input.columns().estimateExpression(value)));
+            case Aggregate aggregate -> {
+                rowCount = columns.estimateGroupCount(aggregate.keys(), rowCount);
+                columns.addUnknown(
+                        Plans.mapList(aggregate.calls(), call -> call.outputs().getFirst()), rowCount);
+            }
+            case Expand expand -> {
+                rowCount *= expand.projections().size();
+                for (int index = 0; index < expand.outputs().size(); index++) {
+                    columns.putEstimate(
+                            expand.outputs().get(index), estimateExpandColumn(expand, index, input.columns()));
+                }
+            }
+            case Unnest unnest -> {
+                rowCount *= estimateSetSize(unnest.calls().getFirst());
+                List<Column> outputs = unnest.getOutputColumns();
+                columns.addUnknown(
+                        outputs.subList(unnest.input().getOutputColumns().size(), outputs.size()), rowCount);
+            }
+            case Window window -> columns.addUnknown(Plans.mapList(window.calls(), WindowCall::output), rowCount);
+            case TopN topN -> rowCount = Math.min(rowCount, (double) topN.rowCount());
+            case Limit limit -> rowCount = Math.min(rowCount, (double) limit.rowCount());
+            case TableWrite _ -> rowCount = 1;
+            case Sort _ -> {}
+        }
+        return rowCount;
+    }
+
+    private static ColumnEstimate estimateExpandColumn(Expand expand, int index, ColumnEstimates inputColumns) {
+        for (List<Expression> projection : expand.projections()) {
+            if (!(projection.get(index) instanceof Literal)) {
+                return inputColumns.estimateExpression(projection.get(index));
+            }
+        }
+        return ColumnEstimate.createUnknown(
+                new ColumnSource(expand.projections().size()));
+    }
+
+    private static double estimateSetSize(SetCall call) {
+        List<Expression> arguments = call.arguments();
+        if (arguments.size() == 1 && arguments.getFirst() instanceof Literal(List<?> elements, DataType _)) {
+            return elements.size();
+        }
+        if (call.name().equals("generate_series")
+                && arguments.get(0) instanceof Literal(Number start, DataType _)
+                && arguments.get(1) instanceof Literal(Number stop, DataType _)) {
+            double step = switch (arguments.size() == 2
+                    ? 1L
+                    : arguments.get(2) instanceof Literal literal ? literal.value() : null) {
+                case Number number -> number.doubleValue();
+                case Interval interval ->
+                    (interval.months() * 30.0 + interval.days()) * 86_400e6 + (double) interval.micros();
+                case null, default -> Double.NaN;
+            };
+            double size = (stop.doubleValue() - start.doubleValue()) / step + 1;
+            return Double.isFinite(size) ? size : DEFAULT_SET_SIZE;
+        }
+        return DEFAULT_SET_SIZE;
+    }
+
+    private double estimateJoin(Join original, ColumnEstimates columns) {
+        Join join = Plans.isLeftDriven(original.kind()) ? original : Plans.swapInputs(original);
+        Estimate left = estimateNode(join.left());
+        Estimate right = estimateNode(join.right());
+        columns.addAll(left.columns());
+        columns.addAll(right.columns());
+        Set<Column> rightColumns = Plans.getOutputSet(join.right());
+        List<Expression> conjuncts = Plans.concatenate(
+                Plans.mapList(join.keys(), key -> Predicates.createEquality(key.left(), key.right())),
+                splitConjuncts(join.condition()));
+        double rowCount = JoinCardinality.estimateRowCount(
+                join.kind(), left.rowCount(), right.rowCount(), conjuncts, rightColumns::contains, columns);
+        if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
+            conjuncts.forEach(conjunct -> narrowKeys(conjunct, columns));
+        } else if (join.mark() != null) {
+            columns.addUnknown(List.of(join.mark()), rowCount);
+        } else {
+            for (Column column : rightColumns) {
+                ColumnEstimate estimate = columns.estimateExpression(column);
+                columns.putEstimate(column, estimate.withNullFraction(Math.max(estimate.nullFraction(), 0.5)));
+            }
+        }
+        return rowCount;
+    }
+
+    private static void narrowKeys(Expression conjunct, ColumnEstimates columns) {
+        if (Predicates.isEquality(conjunct)
+                && conjunct.getChildren().getFirst() instanceof Column left
+                && conjunct.getChildren().getLast() instanceof Column right) {
+            ColumnEstimate leftEstimate = columns.estimateExpression(left);
+            ColumnEstimate rightEstimate = columns.estimateExpression(right);
+            columns.putEstimate(left, leftEstimate.restrictDomain(rightEstimate.domainSize()));
+            columns.putEstimate(right, rightEstimate.restrictDomain(leftEstimate.domainSize()));
+        }
+    }
+
+    private double estimateUnion(UnionAll union, ColumnEstimates columns) {
+        List<Estimate> inputs = Plans.mapList(union.inputs(), this::estimateNode);
+        double rowCount = inputs.stream().mapToDouble(Estimate::rowCount).sum();
+        ColumnSource source = new ColumnSource(rowCount);
+        for (int columnIndex = 0; columnIndex < union.outputs().size(); columnIndex++) {
+            double domainSize = inputs.size();
+            boolean isMeasured = true;
+            double minimum = Double.POSITIVE_INFINITY;
+            double maximum = Double.NEGATIVE_INFINITY;
+            for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex++) {
+                ColumnEstimate estimate = inputs.get(inputIndex)
+                        .columns()
+                        .estimateExpression(union.inputColumns().get(inputIndex).get(columnIndex));
+                domainSize = Math.max(domainSize, estimate.domainSize());
+                isMeasured &= estimate.isMeasured();
+                minimum = Math.min(minimum, estimate.minimum());
+                maximum = Math.max(maximum, estimate.maximum());
+            }
+            columns.putEstimate(
+                    union.outputs().get(columnIndex),
+                    new ColumnEstimate(domainSize, isMeasured, 0, minimum, maximum, source));
+        }
+        return rowCount;
+    }
+}

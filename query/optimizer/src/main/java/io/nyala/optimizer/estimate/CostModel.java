@@ -1,0 +1,106 @@
+package io.nyala.optimizer.estimate;
+
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.partition.PrunedScan;
+
+/** The CPU time of operators in nanoseconds, summed over all nodes. Only the ratios between the constants matter. */
+public final class CostModel {
+    private static final double PROBE_ROW_NANOS = 6;
+    private static final double BUILD_ROW_NANOS = 18;
+    private static final double BUILD_BYTE_NANOS = 0.4;
+    private static final double OUTPUT_ROW_NANOS = 2;
+    private static final double OUTPUT_BYTE_NANOS = 0.15;
+    private static final double PAIR_NANOS = 3;
+    private static final double TRANSFER_ROW_NANOS = 4;
+    private static final double TRANSFER_BYTE_NANOS = 0.8;
+    private static final double SCAN_VALUE_NANOS = 4;
+    private static final double FILE_NANOS = 100_000;
+    /** One sender and receiver pair of an exchange, which carries at least one message. */
+    private static final double STREAM_NANOS = 40_000;
+
+    /** The set-up of a fragment on one node, and the latency of waiting for it. */
+    private static final double STAGE_NANOS = 400_000;
+
+    /** These two follow the scheduler's choice of the number of receivers. */
+    private static final double SHUFFLE_BYTES_PER_NODE = 2 << 20;
+
+    private static final int WIDE_SHUFFLE_NODE_COUNT = 48;
+    /** Before fragmentation, an input is assumed to be spread over one node per this many rows. */
+    private static final double ROWS_PER_NODE = 50_000;
+    /** The share of a node's query memory that the rows of one broadcast build side may fill. */
+    private static final double MAX_BROADCAST_MEMORY_SHARE = 0.15;
+
+    private final int workerCount;
+    private final double maxBroadcastBytes;
+
+    public CostModel(PlanningContext context) {
+        this.workerCount = Math.max(1, context.workerCount());
+        this.maxBroadcastBytes = (double) context.nodeMemoryBytes() * MAX_BROADCAST_MEMORY_SHARE;
+    }
+
+    /** Returns the cost of a join, without its output, under its cheapest distribution. */
+    public double estimateJoin(Estimate probe, Estimate build, boolean hasKeys, boolean canBroadcast) {
+        int probeNodeCount = estimateNodeCount(probe);
+        int buildNodeCount = estimateNodeCount(build);
+        double broadcastCost = estimateBroadcast(build, buildNodeCount, probeNodeCount);
+        if (!hasKeys) {
+            double pairCost = probe.rowCount() * build.rowCount() * PAIR_NANOS;
+            return broadcastCost + (canBroadcast ? pairCost : pairCost * probeNodeCount);
+        }
+        int receiverCount = estimateReceiverCount(probe.getTotalBytes() + build.getTotalBytes());
+        double shuffleCost = estimateShuffle(probe, probeNodeCount, receiverCount)
+                + estimateShuffle(build, buildNodeCount, receiverCount)
+                + estimateBuild(build);
+        return probe.rowCount() * PROBE_ROW_NANOS
+                + (canBroadcast && fitsEveryNode(build) ? Math.min(broadcastCost, shuffleCost) : shuffleCost);
+    }
+
+    public double estimateOutput(Estimate output) {
+        return output.rowCount() * (OUTPUT_ROW_NANOS + output.rowBytes() * OUTPUT_BYTE_NANOS);
+    }
+
+    public double estimateBuild(Estimate build) {
+        return build.rowCount() * (BUILD_ROW_NANOS + build.rowBytes() * BUILD_BYTE_NANOS);
+    }
+
+    /** Returns the cost of sending build to receiverCount nodes, each of which builds a hash table of it. */
+    public double estimateBroadcast(Estimate build, int senderCount, int receiverCount) {
+        return receiverCount * (estimateTransfer(build) + estimateBuild(build) + senderCount * STREAM_NANOS);
+    }
+
+    public double estimateShuffle(Estimate input, int senderCount, int receiverCount) {
+        return estimateTransfer(input) + (double) senderCount * receiverCount * STREAM_NANOS;
+    }
+
+    /** Returns the cost of one more fragment on nodeCount nodes. */
+    public double estimateStage(int nodeCount) {
+        return nodeCount * STAGE_NANOS;
+    }
+
+    public double estimateScan(PrunedScan files, int columnCount) {
+        return files.getFileCount() * FILE_NANOS + (double) files.getRowCount() * columnCount * SCAN_VALUE_NANOS;
+    }
+
+    public boolean fitsEveryNode(Estimate build) {
+        return build.getTotalBytes() <= maxBroadcastBytes;
+    }
+
+    public int estimateReceiverCount(double byteCount) {
+        return Math.clamp(
+                (long) Math.ceil(byteCount / SHUFFLE_BYTES_PER_NODE),
+                1,
+                Math.min(workerCount, WIDE_SHUFFLE_NODE_COUNT));
+    }
+
+    public int estimateScanNodeCount(long fileCount) {
+        return Math.clamp(fileCount, 1, workerCount);
+    }
+
+    private int estimateNodeCount(Estimate input) {
+        return Math.clamp((long) (input.rowCount() / ROWS_PER_NODE), 1, workerCount);
+    }
+
+    private double estimateTransfer(Estimate input) {
+        return input.rowCount() * (TRANSFER_ROW_NANOS + input.rowBytes() * TRANSFER_BYTE_NANOS);
+    }
+}

@@ -1,0 +1,129 @@
+package io.nyala.optimizer.fragment;
+
+import static io.nyala.function.expression.Expressions.combineConjuncts;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
+import io.nyala.metadata.DataFile;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.ScanFiles;
+import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.partition.PrunedScan;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.Fragment.Placement;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RemoteSource;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanNode.UnionAll;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Collects the fragments, scans and estimates of one plan, and creates the exchanges between fragments. */
+final class FragmentBuilder {
+    private final PlanningContext context;
+    private final PartitionPruner pruner;
+    private final CostModel costModel;
+    private final List<Fragment> fragments = new ArrayList<>();
+    private final List<ScanFiles> scans = new ArrayList<>();
+    private final Map<PlanNode, Double> rowCounts = new IdentityHashMap<>();
+
+    FragmentBuilder(PlanningContext context, PartitionPruner pruner, CostModel costModel) {
+        this.context = context;
+        this.pruner = pruner;
+        this.costModel = costModel;
+    }
+
+    PlannedQuery finishPlan(Branch root) {
+        fragments.addFirst(createFragment(0, root, Fragment.Output.RESULT, List.of()));
+        return new PlannedQuery(new DistributedPlan(List.copyOf(fragments)), List.copyOf(scans), rowCounts);
+    }
+
+    void recordRowCount(PlanNode node, double rowCount) {
+        rowCounts.put(node, rowCount);
+    }
+
+    /** @param minRowCount the number of rows after which the consumer stops reading */
+    Branch createScan(TableScan scan, boolean isReplicated, long minRowCount) {
+        PrunedScan pruned = pruner.pruneScan(scan);
+        Expression filter = combineConjuncts(pruned.getRowConjuncts(scan));
+        List<DataFile> files = pruned.listFiles(filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE);
+        if (files.isEmpty()) {
+            return Branch.createOnCoordinator(Plans.createEmpty(scan.outputs()));
+        }
+        Set<Column> usedColumns = Expressions.getColumns(filter);
+        usedColumns.addAll(scan.outputs());
+        List<ScanColumn> columns = Plans.filterList(scan.columns(), column -> usedColumns.contains(column.column()));
+        TableScan node = new TableScan(
+                scans.size(), scan.tableId(), scan.tableName(), columns, filter, scan.outputs(), isReplicated);
+        scans.add(new ScanFiles(pruned.getTable(), files));
+        return new Branch(node, Placement.SOURCE, 0, costModel.estimateScanNodeCount(files.size()));
+    }
+
+    /** Brings all rows to the coordinator. */
+    Distribution gatherRows(Distribution input, Estimate estimate) {
+        if (input.isOnCoordinator()) {
+            return input;
+        }
+        PlanNode node = combineSources(
+                input,
+                estimate,
+                branch -> branch.placement() == Placement.COORDINATOR
+                        ? branch.node()
+                        : createSource(branch, Fragment.Output.BROADCAST, List.of()));
+        return Distribution.createUnpartitioned(new Branch(node, Placement.COORDINATOR, estimate.getTotalBytes(), 1));
+    }
+
+    /** Returns a node that receives all rows on every node of the fragment in which it is used. */
+    PlanNode broadcastRows(Distribution input, Estimate estimate) {
+        return combineSources(input, estimate, branch -> createSource(branch, Fragment.Output.BROADCAST, List.of()));
+    }
+
+    Distribution shuffleRows(Distribution input, Estimate estimate, List<Column> hashColumns) {
+        PlanNode node =
+                combineSources(input, estimate, branch -> createSource(branch, Fragment.Output.HASH, hashColumns));
+        double byteCount = estimate.getTotalBytes();
+        return new Distribution(
+                List.of(new Branch(node, Placement.HASH, byteCount, costModel.estimateReceiverCount(byteCount))),
+                Plans.mapList(hashColumns, Set::of));
+    }
+
+    private PlanNode combineSources(Distribution input, Estimate estimate, Function<Branch, PlanNode> sourceFactory) {
+        List<PlanNode> sources = Plans.mapList(input.branches(), sourceFactory);
+        PlanNode result = sources.getFirst();
+        if (sources.size() > 1) {
+            List<Column> outputs = result.getOutputColumns();
+            sources = Plans.mapList(sources, source -> {
+                List<Column> copies = Plans.allocateCopies(outputs, context.columnAllocator());
+                return source instanceof RemoteSource remote
+                        ? new RemoteSource(remote.fragmentId(), copies)
+                        : new Project(source, copies, List.copyOf(outputs));
+            });
+            result = new UnionAll(sources, Plans.mapList(sources, PlanNode::getOutputColumns), outputs);
+        }
+        recordRowCount(result, estimate.rowCount());
+        return result;
+    }
+
+    private PlanNode createSource(Branch branch, Fragment.Output output, List<Column> hashColumns) {
+        int fragmentId = fragments.size() + 1;
+        fragments.add(createFragment(fragmentId, branch, output, hashColumns));
+        return new RemoteSource(fragmentId, branch.node().getOutputColumns());
+    }
+
+    private static Fragment createFragment(int id, Branch branch, Fragment.Output output, List<Column> hashColumns) {
+        return new Fragment(id, branch.node(), branch.placement(), output, hashColumns, (long) branch.inputBytes(), id);
+    }
+}

@@ -1,0 +1,178 @@
+package io.nyala.optimizer.fragment;
+
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.JoinKey;
+import io.nyala.plan.JoinKey.NullMatching;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Brings the inputs of a join together at the least cost: by replication, broadcast, shuffle or gather. */
+final class JoinDistributor {
+    /** A join on the coordinator computes a build side up to this cost there too, and gathers any other. */
+    private static final double MAX_LOCAL_COMPUTE_NANOS = 2e6;
+
+    private final PlanningContext context;
+    private final Fragmenter fragmenter;
+    private final FragmentBuilder builder;
+    private final CardinalityEstimator estimator;
+    private final CostModel costModel;
+    private final ScanReplicator replicator;
+
+    JoinDistributor(
+            PlanningContext context,
+            Fragmenter fragmenter,
+            FragmentBuilder builder,
+            CardinalityEstimator estimator,
+            CostModel costModel,
+            ScanReplicator replicator) {
+        this.context = context;
+        this.fragmenter = fragmenter;
+        this.builder = builder;
+        this.estimator = estimator;
+        this.costModel = costModel;
+        this.replicator = replicator;
+    }
+
+    Distribution distributeJoin(Join join) {
+        Estimate probe = estimator.estimateNode(join.left());
+        Estimate build = estimator.estimateNode(join.right());
+        // A NULL in a NULL-aware key concerns the rows of every node, so that key cannot partition them.
+        List<JoinKey> keys = Plans.filterList(join.keys(), key -> key.nullMatching() != NullMatching.UNKNOWN);
+        Distribution left = fragmenter.distributePlan(join.left());
+        boolean isSmall =
+                fragmenter.isSmall(build.getTotalBytes() + (left.isOnCoordinator() ? 0 : probe.getTotalBytes()));
+        boolean canBroadcast = Plans.isLeftDriven(join.kind()) && !left.isOnCoordinator();
+        if (FunctionRegistry.requiresCoordinator(join.condition())
+                || PlanProperties.readsWorkTable(join)
+                || (!canBroadcast && (keys.isEmpty() || isSmall))) {
+            return joinOnCoordinator(join, left);
+        }
+        if (canBroadcast && isReplicationCheapest(join, left, keys)) {
+            return left.addOperator(input -> replaceInputs(join, input, replicator.replicatePlan(join.right())));
+        }
+        Distribution right = fragmenter.distributePlan(join.right());
+        if (keys.isEmpty() && left.branches().size() > 1) {
+            return joinBranches(join, builder.gatherRows(left, probe), builder.gatherRows(right, build));
+        }
+        if (keys.isEmpty() || (canBroadcast && isBroadcastCheapest(join, left, right, keys))) {
+            Branch branch = left.branches().getFirst();
+            PlanNode node = replaceInputs(join, branch.node(), builder.broadcastRows(right, build));
+            return new Distribution(List.of(branch.withNode(node)), left.partitioning());
+        }
+        return isSmall
+                ? joinBranches(join, builder.gatherRows(left, probe), builder.gatherRows(right, build))
+                : joinPartitioned(join, left, right, keys);
+    }
+
+    private Distribution joinOnCoordinator(Join join, Distribution left) {
+        Distribution gathered = builder.gatherRows(left, estimator.estimateNode(join.left()));
+        return replicator.canReplicate(join.right()) && replicator.estimateCost(join.right()) <= MAX_LOCAL_COMPUTE_NANOS
+                ? gathered.addOperator(input -> replaceInputs(join, input, replicator.replicatePlan(join.right())))
+                : joinBranches(join, gathered, fragmenter.gatherPlan(join.right()));
+    }
+
+    private boolean isReplicationCheapest(Join join, Distribution left, List<JoinKey> keys) {
+        Estimate build = estimator.estimateNode(join.right());
+        if (!costModel.fitsEveryNode(build) || !replicator.canReplicate(join.right())) {
+            return false;
+        }
+        int nodeCount = left.getNodeCount();
+        double computeCost = replicator.estimateCost(join.right());
+        double exchangeCost = left.branches().size() > 1
+                ? Double.POSITIVE_INFINITY
+                : costModel.estimateBroadcast(build, 1, nodeCount);
+        if (!keys.isEmpty()) {
+            exchangeCost = Math.min(exchangeCost, estimatePartitionedCost(join, left, null, keys));
+        }
+        return nodeCount * (computeCost + costModel.estimateBuild(build))
+                <= computeCost + exchangeCost + costModel.estimateStage(nodeCount);
+    }
+
+    private boolean isBroadcastCheapest(Join join, Distribution left, Distribution right, List<JoinKey> keys) {
+        Estimate build = estimator.estimateNode(join.right());
+        return context.isEnabled(OptionalRule.BROADCAST_JOINS)
+                && left.branches().size() == 1
+                && costModel.fitsEveryNode(build)
+                && costModel.estimateBroadcast(build, right.getNodeCount(), left.getNodeCount())
+                        <= estimatePartitionedCost(join, left, right, keys);
+    }
+
+    /** @param right null if the right input has not been distributed yet */
+    private double estimatePartitionedCost(
+            Join join, Distribution left, @Nullable Distribution right, List<JoinKey> keys) {
+        Estimate probe = estimator.estimateNode(join.left());
+        Estimate build = estimator.estimateNode(join.right());
+        int receiverCount = costModel.estimateReceiverCount(probe.getTotalBytes() + build.getTotalBytes());
+        double cost = costModel.estimateBuild(build);
+        if (left.findKeyIndexes(Plans.mapList(keys, JoinKey::left)) == null) {
+            cost += costModel.estimateShuffle(probe, left.getNodeCount(), receiverCount)
+                    + costModel.estimateStage(receiverCount);
+        }
+        if (right == null || right.findKeyIndexes(Plans.mapList(keys, JoinKey::right)) == null) {
+            cost += costModel.estimateShuffle(build, right == null ? 1 : right.getNodeCount(), receiverCount);
+        }
+        return cost;
+    }
+
+    /** Shuffles each input unless it is already partitioned by the same keys as the other. */
+    private Distribution joinPartitioned(Join join, Distribution left, Distribution right, List<JoinKey> keys) {
+        List<Integer> leftIndexes = left.findKeyIndexes(Plans.mapList(keys, JoinKey::left));
+        List<Integer> rightIndexes = right.findKeyIndexes(Plans.mapList(keys, JoinKey::right));
+        List<Integer> indexes = leftIndexes != null ? leftIndexes : rightIndexes;
+        List<JoinKey> hashKeys = indexes == null ? keys : Plans.mapList(indexes, keys::get);
+        return joinBranches(
+                join,
+                leftIndexes != null
+                        ? left
+                        : builder.shuffleRows(
+                                left, estimator.estimateNode(join.left()), Plans.mapList(hashKeys, JoinKey::left)),
+                rightIndexes != null && rightIndexes.equals(indexes)
+                        ? right
+                        : builder.shuffleRows(
+                                right, estimator.estimateNode(join.right()), Plans.mapList(hashKeys, JoinKey::right)));
+    }
+
+    /** Joins two inputs that are both on the coordinator, or both partitioned by corresponding keys. */
+    private Distribution joinBranches(Join join, Distribution left, Distribution right) {
+        Branch leftBranch = left.branches().getFirst();
+        Branch rightBranch = right.branches().getFirst();
+        double inputBytes = leftBranch.inputBytes() + rightBranch.inputBytes();
+        Branch branch = new Branch(
+                replaceInputs(join, leftBranch.node(), rightBranch.node()),
+                leftBranch.placement(),
+                inputBytes,
+                left.isOnCoordinator() ? 1 : costModel.estimateReceiverCount(inputBytes));
+        // The columns of a NULL-extended side no longer tell the node of a row.
+        List<Set<Column>> partitioning = switch (join.kind()) {
+            case INNER -> {
+                List<Set<Column>> merged = new ArrayList<>();
+                for (int index = 0; index < left.partitioning().size(); index++) {
+                    merged.add(new HashSet<>(Plans.concatenate(
+                            left.partitioning().get(index), right.partitioning().get(index))));
+                }
+                yield merged;
+            }
+            case FULL -> List.of();
+            default -> Plans.isLeftDriven(join.kind()) ? left.partitioning() : right.partitioning();
+        };
+        return new Distribution(List.of(branch), partitioning);
+    }
+
+    private static PlanNode replaceInputs(Join join, PlanNode left, PlanNode right) {
+        return PlanTraversal.replaceInputs(join, List.of(left, right));
+    }
+}

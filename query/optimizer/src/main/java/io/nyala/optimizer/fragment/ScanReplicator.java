@@ -1,0 +1,88 @@
+package io.nyala.optimizer.fragment;
+
+import io.nyala.function.FunctionRegistry;
+import io.nyala.metadata.TableStatistics;
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanNode.VirtualScan;
+import io.nyala.plan.PlanNode.WorkTableScan;
+import io.nyala.plan.PlanTraversal;
+
+/** Runs a whole subplan over small tables on every node that needs its rows, which saves a fragment and its messages. */
+final class ScanReplicator {
+    /** These bound a whole table, not its pruned files, so that partitions of large tables never fill the file cache. */
+    private static final long MAX_TABLE_BYTES = 64L << 20;
+
+    private static final long MAX_FILE_COUNT = 32;
+
+    private final PlanningContext context;
+    private final PartitionPruner pruner;
+    private final CardinalityEstimator estimator;
+    private final CostModel costModel;
+    private final FragmentBuilder builder;
+
+    ScanReplicator(
+            PlanningContext context,
+            PartitionPruner pruner,
+            CardinalityEstimator estimator,
+            CostModel costModel,
+            FragmentBuilder builder) {
+        this.context = context;
+        this.pruner = pruner;
+        this.estimator = estimator;
+        this.costModel = costModel;
+        this.builder = builder;
+    }
+
+    /** Whether every node can compute the same rows of root by itself. */
+    boolean canReplicate(PlanNode root) {
+        return context.isEnabled(OptionalRule.REPLICATE_SCANS)
+                && !PlanTraversal.containsNode(root, this::preventsReplication)
+                && PlanProperties.isDeterministic(root);
+    }
+
+    /** Returns the cost of computing root once. */
+    double estimateCost(PlanNode root) {
+        double cost = 0;
+        for (PlanNode node : PlanTraversal.listNodes(root)) {
+            cost += switch (node) {
+                case TableScan scan ->
+                    costModel.estimateScan(
+                            pruner.pruneScan(scan), scan.columns().size());
+                case Join _, Aggregate _ ->
+                    node.getInputs().stream()
+                            .mapToDouble(input -> costModel.estimateBuild(estimator.estimateNode(input)))
+                            .sum();
+                default -> costModel.estimateOutput(estimator.estimateNode(node));
+            };
+        }
+        return cost;
+    }
+
+    PlanNode replicatePlan(PlanNode root) {
+        PlanNode node = root instanceof TableScan scan
+                ? builder.createScan(scan, true, Long.MAX_VALUE).node()
+                : PlanTraversal.rewriteInputs(root, this::replicatePlan);
+        builder.recordRowCount(node, estimator.estimateNode(root).rowCount());
+        return node;
+    }
+
+    private boolean preventsReplication(PlanNode node) {
+        if (node instanceof TableScan scan) {
+            TableStatistics statistics = pruner.pruneScan(scan).getTable().getStatistics();
+            return statistics.sizeBytes() > MAX_TABLE_BYTES || statistics.fileCount() > MAX_FILE_COUNT;
+        }
+        return node instanceof VirtualScan
+                || node instanceof WorkTableScan
+                || NodeExpressions.containsExpression(node, FunctionRegistry::requiresCoordinator);
+    }
+}

@@ -1,0 +1,85 @@
+package io.nyala.optimizer.join;
+
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.Unary;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Collects the inputs and conditions of a tree of inner, left, semi and anti joins. */
+final class JoinTreeFlattener {
+    /**
+     * @param kind INNER, or the kind of the join whose right input this is
+     * @param conjuncts the condition of that join, unless kind is INNER
+     */
+    record JoinInput(PlanNode node, JoinKind kind, List<Expression> conjuncts) {}
+
+    final List<JoinInput> inputs = new ArrayList<>();
+    /** The conditions of inner joins and filters. */
+    final List<Expression> conjuncts = new ArrayList<>();
+
+    private final Map<Column, Expression> projections = new HashMap<>();
+    private final UnaryOperator<PlanNode> inputRewriter;
+
+    JoinTreeFlattener(UnaryOperator<PlanNode> inputRewriter) {
+        this.inputRewriter = inputRewriter;
+    }
+
+    /** Whether node is a join that can be reordered, possibly below filters and projections. */
+    static boolean isJoinTree(PlanNode node) {
+        boolean isReorderable = switch (node) {
+            case Join join ->
+                join.keys().isEmpty()
+                        && switch (join.kind()) {
+                            case INNER, LEFT, SEMI, ANTI -> true;
+                            default -> false;
+                        };
+            case Filter _, Project _ -> isJoinTree(((Unary) node).input());
+            default -> false;
+        };
+        return isReorderable && !NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile);
+    }
+
+    void addTree(PlanNode node) {
+        if (!isJoinTree(node)) {
+            inputs.add(new JoinInput(inputRewriter.apply(node), JoinKind.INNER, List.of()));
+            return;
+        }
+        addTree(node.getInputs().getFirst());
+        switch (node) {
+            case Join join
+            when join.kind() == JoinKind.INNER -> {
+                addTree(join.right());
+                conjuncts.addAll(splitConjuncts(inlineProjections(join.condition())));
+            }
+            case Join join ->
+                inputs.add(new JoinInput(
+                        inputRewriter.apply(join.right()),
+                        join.kind(),
+                        splitConjuncts(inlineProjections(join.condition()))));
+            case Filter filter -> conjuncts.addAll(splitConjuncts(inlineProjections(filter.condition())));
+            default ->
+                Plans.getAssignments((Project) node)
+                        .forEach((output, value) -> projections.put(output, inlineProjections(value)));
+        }
+    }
+
+    /** Rewrites expression in terms of the columns of inputs. */
+    Expression inlineProjections(Expression expression) {
+        return Expressions.replaceColumns(expression, projections);
+    }
+}

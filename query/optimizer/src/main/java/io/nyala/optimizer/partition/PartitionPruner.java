@@ -1,0 +1,100 @@
+package io.nyala.optimizer.partition;
+
+import static io.nyala.function.expression.Expressions.combineConjuncts;
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.ExpressionCompiler;
+import io.nyala.function.RowFilter;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Selects the files of a scan: first whole manifests by their key ranges, then entries by a vectorized evaluation of
+ * the conditions on the partition key. Results are cached for the statement.
+ */
+public final class PartitionPruner {
+    private final PlanningContext context;
+    private final Map<Long, List<PrunedScan>> resultsByTableId = new HashMap<>();
+
+    public PartitionPruner(PlanningContext context) {
+        this.context = context;
+    }
+
+    public PrunedScan pruneScan(TableScan scan) {
+        Map<Column, Integer> keyIndexes = new LinkedHashMap<>();
+        for (ScanColumn column : scan.columns()) {
+            if (column.partitionKeyIndex() >= 0 && context.isEnabled(OptionalRule.PRUNE_PARTITIONS)) {
+                keyIndexes.put(column.column(), column.partitionKeyIndex());
+            }
+        }
+        List<Expression> keyConjuncts = Plans.filterList(
+                splitConjuncts(scan.filter()), conjunct -> Predicates.dependsOnlyOn(conjunct, keyIndexes.keySet()));
+        try {
+            return findFiles(scan.tableId(), keyConjuncts, keyIndexes);
+        } catch (NyalaException _) {
+            // The error is raised only if a row that passes the other conditions reaches the failing one.
+            return findFiles(scan.tableId(), Plans.filterList(keyConjuncts, Predicates::isSafeToDuplicate), keyIndexes);
+        }
+    }
+
+    private PrunedScan findFiles(long tableId, List<Expression> keyConjuncts, Map<Column, Integer> keyIndexes) {
+        List<PrunedScan> results = resultsByTableId.computeIfAbsent(tableId, _ -> new ArrayList<>());
+        for (PrunedScan result : results) {
+            if (result.getKeyConjuncts().equals(keyConjuncts)) {
+                return result;
+            }
+        }
+        TableMetadata table =
+                context.snapshot().findTable(Math.toIntExact(tableId)).orElseThrow();
+        PrunedScan result = new PrunedScan(table, keyConjuncts);
+        if (keyConjuncts.isEmpty()) {
+            table.getManifests().forEach(result::addManifest);
+        } else {
+            addMatchingFiles(result, combineConjuncts(keyConjuncts), keyIndexes);
+        }
+        results.add(result);
+        return result;
+    }
+
+    private void addMatchingFiles(PrunedScan result, Expression condition, Map<Column, Integer> keyIndexes) {
+        List<Column> columns = List.copyOf(Expressions.getColumns(condition));
+        KeyRangeFilter rangeFilter = new KeyRangeFilter(keyIndexes);
+        RowFilter rowFilter = ExpressionCompiler.compileFilter(condition, columns, context.evaluationContext());
+        for (Manifest manifest : result.getTable().getManifests()) {
+            if (!rangeFilter.mayMatch(condition, manifest)) {
+                continue;
+            }
+            Vector[] keys = new Vector[columns.size()];
+            Arrays.setAll(keys, index -> manifest.getKeyVector(requireNonNull(keyIndexes.get(columns.get(index)))));
+            int fileCount = manifest.getFileCount();
+            int[] fileIndexes = new int[fileCount];
+            int selectedCount = rowFilter.filterRows(
+                    new Batch(keys, fileCount), RowRanges.getSequence(fileCount), fileCount, fileIndexes);
+            if (selectedCount == fileCount) {
+                result.addManifest(manifest);
+            } else {
+                result.addFiles(manifest, fileIndexes, selectedCount);
+            }
+        }
+    }
+}

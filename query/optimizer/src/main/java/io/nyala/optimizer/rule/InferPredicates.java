@@ -1,0 +1,211 @@
+package io.nyala.optimizer.rule;
+
+import static io.nyala.function.expression.Expressions.combineConjuncts;
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.And;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression.Or;
+import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.ColumnEquivalences;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.Sort;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.PlanNode.Unary;
+import io.nyala.plan.PlanNode.UnionAll;
+import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.PhysicalType;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Adds to scans the filters that conditions elsewhere imply: a condition on one join key holds for the other, and an
+ * OR over several tables restricts each of them. The original conditions stay, so an implied filter that does not reach
+ * a scan is dropped.
+ */
+public final class InferPredicates {
+    private final ExpressionSimplifier simplifier;
+
+    public InferPredicates(EvaluationContext context) {
+        simplifier = new ExpressionSimplifier(context);
+    }
+
+    /** What is known about every row of a subplan. */
+    private static final class Facts {
+        final ColumnEquivalences equivalences = new ColumnEquivalences();
+        final Set<Expression> predicates = new LinkedHashSet<>();
+
+        void addPlan(PlanNode node) {
+            switch (node) {
+                case TableScan scan -> addConjuncts(splitConjuncts(scan.filter()));
+                case Filter filter -> {
+                    addConjuncts(splitConjuncts(filter.condition()));
+                    addPlan(filter.input());
+                }
+                case Project project -> {
+                    Plans.getAssignments(project).forEach(this::addEquality);
+                    addPlan(project.input());
+                }
+                case Aggregate aggregate when !aggregate.keys().isEmpty() -> addPlan(aggregate.input());
+                case Sort _, TopN _, Limit _, Window _, Unnest _ -> addPlan(((Unary) node).input());
+                case Join join
+                when Plans.isLeftDriven(join.kind()) -> {
+                    addPlan(join.left());
+                    if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
+                        addConjuncts(splitConjuncts(join.condition()));
+                        addPlan(join.right());
+                    }
+                }
+                default -> {}
+            }
+        }
+
+        void addConjuncts(List<Expression> conjuncts) {
+            for (Expression conjunct : conjuncts) {
+                if (Predicates.isEquality(conjunct)
+                        && conjunct.getChildren().getFirst() instanceof Column left
+                        && conjunct.getChildren().getLast() instanceof Column right) {
+                    addEquality(left, right);
+                } else if (conjunct instanceof Or
+                        || Expressions.getColumns(conjunct).size() == 1) {
+                    predicates.add(conjunct);
+                }
+            }
+        }
+
+        /** Equal floating-point, interval and unconstrained numeric values can still differ, as -0 and 0 do. */
+        void addEquality(Column left, Expression value) {
+            PhysicalType physicalType = left.type().getPhysicalType();
+            if (value instanceof Column right
+                    && !left.equals(right)
+                    && physicalType != PhysicalType.DOUBLE
+                    && physicalType != PhysicalType.OBJECT) {
+                equivalences.addEquality(left, right);
+            }
+        }
+
+        /** Returns the implied conditions on the outputs of node. */
+        List<Expression> deriveConjuncts(PlanNode node) {
+            Set<Column> outputs = Plans.getOutputSet(node);
+            Set<Expression> derived = new LinkedHashSet<>();
+            for (Expression predicate : predicates) {
+                Set<Column> columns = Expressions.getColumns(predicate);
+                if (columns.size() != 1) {
+                    derived.addAll(splitConjuncts(weakenCondition(predicate, outputs)));
+                    continue;
+                }
+                Column column = columns.iterator().next();
+                for (Column equivalent : equivalences.getClass(column)) {
+                    if (outputs.contains(equivalent) && Predicates.isSafeToDuplicate(predicate)) {
+                        derived.add(Expressions.replaceColumns(predicate, Map.of(column, equivalent)));
+                    }
+                }
+            }
+            return List.copyOf(derived);
+        }
+    }
+
+    public PlanNode rewritePlan(PlanNode root) {
+        return rewriteNode(root, List.of());
+    }
+
+    /** @param implied conditions on the outputs of node; a row that fails one cannot affect the result */
+    private PlanNode rewriteNode(PlanNode node, List<Expression> implied) {
+        return switch (node) {
+            case TableScan scan -> addToScan(scan, implied);
+            case Unary unary -> {
+                List<Expression> inputImplied = new ArrayList<>();
+                if (!implied.isEmpty()) {
+                    PredicateTransfer transfer = new PredicateTransfer(unary);
+                    for (Expression conjunct : implied) {
+                        Expression transferred = transfer.transferConjunct(conjunct);
+                        if (transferred != null && Predicates.isSafeToDuplicate(transferred)) {
+                            inputImplied.add(transferred);
+                        }
+                    }
+                }
+                if (unary instanceof Filter filter) {
+                    inputImplied.addAll(
+                            Plans.filterList(splitConjuncts(filter.condition()), Predicates::isSafeToDuplicate));
+                }
+                yield PlanTraversal.replaceInput(unary, rewriteNode(unary.input(), inputImplied));
+            }
+            case Join join when Plans.isLeftDriven(join.kind()) -> rewriteJoin(join, implied);
+            case UnionAll union -> {
+                List<PlanNode> inputs = new ArrayList<>();
+                for (int index = 0; index < union.inputs().size(); index++) {
+                    Map<Column, Column> columns = Plans.zipColumns(
+                            union.outputs(), union.inputColumns().get(index));
+                    inputs.add(rewriteNode(
+                            union.inputs().get(index),
+                            Plans.mapList(implied, conjunct -> Expressions.replaceColumns(conjunct, columns))));
+                }
+                yield PlanTraversal.replaceInputs(union, inputs);
+            }
+            default -> PlanTraversal.rewriteInputs(node, this::rewritePlan);
+        };
+    }
+
+    private PlanNode rewriteJoin(Join join, List<Expression> implied) {
+        boolean discardsUnmatched = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
+        Set<Column> leftColumns = Plans.getOutputSet(join.left());
+        List<Expression> leftImplied = new ArrayList<>();
+        implied.forEach(conjunct -> leftImplied.addAll(splitConjuncts(weakenCondition(conjunct, leftColumns))));
+        Facts facts = new Facts();
+        facts.addConjuncts(discardsUnmatched ? implied : leftImplied);
+        facts.addConjuncts(splitConjuncts(join.condition()));
+        facts.addPlan(join.left());
+        facts.addPlan(join.right());
+        PlanNode left = rewriteNode(join.left(), discardsUnmatched ? facts.deriveConjuncts(join.left()) : leftImplied);
+        PlanNode right = rewriteNode(join.right(), facts.deriveConjuncts(join.right()));
+        return PlanTraversal.replaceInputs(join, List.of(left, right));
+    }
+
+    private PlanNode addToScan(TableScan scan, List<Expression> implied) {
+        if (implied.isEmpty()) {
+            return scan;
+        }
+        List<Expression> conjuncts = new ArrayList<>(splitConjuncts(scan.filter()));
+        for (Expression conjunct : implied) {
+            if (!conjuncts.contains(conjunct)) {
+                conjuncts.addAll(splitConjuncts(simplifier.simplifyCondition(conjunct)));
+            }
+        }
+        return NodeExpressions.replaceFilter(scan, combineConjuncts(ExpressionSimplifier.removeDuplicates(conjuncts)));
+    }
+
+    /** Returns a condition on columns that is true whenever condition is; TRUE if there is no better one. */
+    private static Expression weakenCondition(Expression condition, Set<Column> columns) {
+        return switch (condition) {
+            case And and ->
+                combineConjuncts(splitConjuncts(
+                        new And(Plans.mapList(and.operands(), operand -> weakenCondition(operand, columns)))));
+            case Or or -> {
+                List<Expression> operands = Plans.mapList(or.operands(), operand -> weakenCondition(operand, columns));
+                yield operands.contains(Literal.TRUE) ? Literal.TRUE : new Or(operands);
+            }
+            default ->
+                Predicates.usesOnly(condition, columns) && Predicates.isSafeToDuplicate(condition)
+                        ? condition
+                        : Literal.TRUE;
+        };
+    }
+}

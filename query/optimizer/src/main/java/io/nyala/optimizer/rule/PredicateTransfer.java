@@ -1,0 +1,68 @@
+package io.nyala.optimizer.rule;
+
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.TableWrite;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.PlanNode.Unary;
+import io.nyala.plan.PlanNode.Window;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a condition on the output of a single-input node can be applied to its input instead. */
+final class PredicateTransfer {
+    /** Bounds the growth of a condition through nested projections that use a column several times. */
+    private static final int MAX_ADDED_NODE_COUNT = 200;
+
+    private final Map<Column, Expression> inputValues;
+    private final boolean isBarrier;
+
+    PredicateTransfer(Unary node) {
+        isBarrier = switch (node) {
+            case Limit _, TopN _, TableWrite _ -> true;
+            case Aggregate aggregate -> aggregate.keys().isEmpty();
+            default -> false;
+        };
+        inputValues = switch (node) {
+            case Project project -> Plans.getAssignments(project);
+            case Aggregate aggregate -> Plans.createPassThrough(aggregate.keys());
+            case Window window -> Plans.createPassThrough(window.partitionBy());
+            case Expand expand -> getCommonValues(expand);
+            default -> Plans.createPassThrough(node.input().getOutputColumns());
+        };
+    }
+
+    /** Returns the equivalent of conjunct in terms of the input, or null if there is none. */
+    @Nullable
+    Expression transferConjunct(Expression conjunct) {
+        if (isBarrier || !Predicates.usesOnly(conjunct, inputValues.keySet())) {
+            return null;
+        }
+        Expression transferred = Expressions.replaceColumns(conjunct, inputValues);
+        if (transferred == conjunct) {
+            return conjunct;
+        }
+        boolean isTooLarge =
+                Predicates.countNodes(transferred) > Predicates.countNodes(conjunct) + MAX_ADDED_NODE_COUNT;
+        return isTooLarge || FunctionRegistry.isVolatile(transferred) ? null : transferred;
+    }
+
+    private static Map<Column, Expression> getCommonValues(Expand expand) {
+        Map<Column, Expression> values =
+                Plans.zipColumns(expand.outputs(), expand.projections().getFirst());
+        for (List<Expression> projection : expand.projections()) {
+            values.entrySet()
+                    .retainAll(Plans.zipColumns(expand.outputs(), projection).entrySet());
+        }
+        return values;
+    }
+}

@@ -1,0 +1,86 @@
+package io.nyala.optimizer.rule;
+
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.Sort;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.PlanNode.UnionAll;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.SortKey;
+import java.util.List;
+import java.util.Map;
+
+/** Turns a limit over a sort into a TopN, and bounds the inputs of unions and outer joins below a limit. */
+public final class PushLimits {
+    /** Above this, the heap of a TopN is slower than a full sort. */
+    private static final long MAX_TOP_ROW_COUNT = 1_000_000;
+
+    private PushLimits() {}
+
+    public static PlanNode rewritePlan(PlanNode root) {
+        PlanNode node = root instanceof Limit limit ? pushLimit(limit) : root;
+        return PlanTraversal.rewriteInputs(node, PushLimits::rewritePlan);
+    }
+
+    private static PlanNode pushLimit(Limit limit) {
+        if (limit.rowCount() > MAX_TOP_ROW_COUNT - limit.offset()) {
+            return limit;
+        }
+        long readCount = limit.offset() + limit.rowCount();
+        return switch (limit.input()) {
+            case Project project ->
+                PlanTraversal.replaceInput(project, new Limit(project.input(), limit.offset(), limit.rowCount()));
+            case Sort sort
+            when readCount > 0 -> {
+                PlanNode topN = pushTopN(sort.input(), sort.keys(), readCount);
+                yield limit.offset() == 0 ? topN : PlanTraversal.replaceInput(limit, topN);
+            }
+            case UnionAll union ->
+                PlanTraversal.replaceInput(
+                        limit, PlanTraversal.rewriteInputs(union, input -> new Limit(input, 0, readCount)));
+            case Join join
+            when keepsEveryLeftRow(join) ->
+                PlanTraversal.replaceInput(limit, replaceLeft(join, new Limit(join.left(), 0, readCount)));
+            default -> limit;
+        };
+    }
+
+    private static PlanNode pushTopN(PlanNode input, List<SortKey> keys, long rowCount) {
+        List<Column> sortColumns = NodeExpressions.getSortColumns(keys);
+        if (input instanceof Project project) {
+            Map<Column, Expression> assignments = Plans.getAssignments(project);
+            if (sortColumns.stream().allMatch(column -> assignments.get(column) instanceof Column)) {
+                List<SortKey> inputKeys = Plans.mapList(
+                        keys,
+                        key -> new SortKey(
+                                (Column) requireNonNull(assignments.get(key.column())),
+                                key.isDescending(),
+                                key.isNullsFirst()));
+                return PlanTraversal.replaceInput(project, pushTopN(project.input(), inputKeys, rowCount));
+            }
+        }
+        if (input instanceof Join join
+                && keepsEveryLeftRow(join)
+                && join.left().getOutputColumns().containsAll(sortColumns)) {
+            return new TopN(replaceLeft(join, pushTopN(join.left(), keys, rowCount)), keys, rowCount);
+        }
+        return new TopN(input, keys, rowCount);
+    }
+
+    private static boolean keepsEveryLeftRow(Join join) {
+        return join.kind() == JoinKind.LEFT || join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK;
+    }
+
+    private static PlanNode replaceLeft(Join join, PlanNode left) {
+        return PlanTraversal.replaceInputs(join, List.of(left, join.right()));
+    }
+}

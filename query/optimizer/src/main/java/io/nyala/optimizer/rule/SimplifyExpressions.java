@@ -1,0 +1,23 @@
+package io.nyala.optimizer.rule;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
+
+/** Applies ExpressionSimplifier to every node. */
+public final class SimplifyExpressions {
+    private SimplifyExpressions() {}
+
+    public static PlanNode rewritePlan(PlanNode root, EvaluationContext context) {
+        ExpressionSimplifier simplifier = new ExpressionSimplifier(context);
+        return PlanTraversal.rewriteBottomUp(root, node -> switch (node) {
+            case Filter _, Join _, TableScan _ ->
+                NodeExpressions.rewriteExpressions(node, simplifier::simplifyCondition);
+            default -> NodeExpressions.rewriteExpressions(node, simplifier::simplifyExpression);
+        });
+    }
+}

@@ -1,0 +1,177 @@
+package io.nyala.optimizer.rule;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.tree.AggregateCalls;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes DISTINCT aggregates in two levels: the lower one groups by the keys and the arguments, and the upper one
+ * aggregates those groups. Both levels then have partial steps and run on all nodes.
+ */
+public final class SplitDistinctAggregates {
+    private static final Set<String> DUPLICATE_INSENSITIVE_NAMES = Set.of("min", "max", "bool_and", "bool_or", "every");
+
+    private final PlanningContext context;
+    private final ColumnAllocator allocator;
+
+    public SplitDistinctAggregates(PlanningContext context) {
+        this.context = context;
+        this.allocator = context.columnAllocator();
+    }
+
+    public PlanNode rewritePlan(PlanNode root) {
+        return PlanTraversal.rewriteBottomUp(
+                root, node -> node instanceof Aggregate aggregate ? splitAggregate(aggregate) : node);
+    }
+
+    private PlanNode splitAggregate(Aggregate aggregate) {
+        Map<Set<Column>, List<AggregateCall>> callsByInputs = new LinkedHashMap<>();
+        List<AggregateCall> plainCalls = new ArrayList<>();
+        for (AggregateCall call : aggregate.calls()) {
+            if (call.isDistinct() && !DUPLICATE_INSENSITIVE_NAMES.contains(call.name())) {
+                callsByInputs
+                        .computeIfAbsent(getInputs(call), _ -> new ArrayList<>())
+                        .add(call);
+            } else {
+                plainCalls.add(removeDistinct(call, call.filter()));
+            }
+        }
+        if (callsByInputs.isEmpty()) {
+            return new Aggregate(aggregate.input(), aggregate.keys(), plainCalls, aggregate.step());
+        }
+        if (aggregate.calls().stream()
+                .anyMatch(call -> !call.orderBy().isEmpty() || PlanProperties.isOrderSensitive(call))) {
+            return aggregate;
+        }
+        if (callsByInputs.size() == 1 && plainCalls.stream().allMatch(AggregateRollup::canRollUp)) {
+            return splitWithRollup(
+                    aggregate, callsByInputs.entrySet().iterator().next(), plainCalls);
+        }
+        return plainCalls.stream().allMatch(SplitDistinctAggregates::hasMinimum)
+                ? splitWithExpand(aggregate, callsByInputs, plainCalls)
+                : aggregate;
+    }
+
+    private static Set<Column> getInputs(AggregateCall call) {
+        Set<Column> inputs = new LinkedHashSet<>(call.arguments());
+        if (call.filter() != null) {
+            inputs.add(call.filter());
+        }
+        return inputs;
+    }
+
+    private static AggregateCall removeDistinct(AggregateCall call, @Nullable Column filter) {
+        return new AggregateCall(
+                call.name(), call.arguments(), filter, false, call.orderBy(), List.of(), call.outputs());
+    }
+
+    private static boolean hasMinimum(AggregateCall call) {
+        TypeKind kind = call.outputs().getFirst().type().kind();
+        return kind.isInteger()
+                || kind.isFloatingPoint()
+                || kind == TypeKind.NUMERIC
+                || call.name().equals("min")
+                || call.name().equals("max");
+    }
+
+    /** All DISTINCT calls have the same inputs, and the other calls can be combined from results per lower group. */
+    private PlanNode splitWithRollup(
+            Aggregate aggregate,
+            Map.Entry<Set<Column>, List<AggregateCall>> distinctCalls,
+            List<AggregateCall> plainCalls) {
+        Set<Column> lowerKeys = new LinkedHashSet<>(aggregate.keys());
+        lowerKeys.addAll(distinctCalls.getKey());
+        AggregateRollup rollup = new AggregateRollup(aggregate, context);
+        plainCalls.forEach(rollup::addRolledUpCall);
+        distinctCalls.getValue().forEach(call -> rollup.addUpperCall(removeDistinct(call, call.filter())));
+        return rollup.createUpperPlan(
+                new Aggregate(aggregate.input(), List.copyOf(lowerKeys), rollup.getLowerCalls(), AggregateStep.SINGLE));
+    }
+
+    /**
+     * Emits each row once per set of DISTINCT inputs, with the other sets NULL, and once for the other calls. A flag
+     * column per set selects its rows. The other calls finish in the lower level, and min carries their one result up.
+     */
+    private PlanNode splitWithExpand(
+            Aggregate aggregate, Map<Set<Column>, List<AggregateCall>> callsByInputs, List<AggregateCall> plainCalls) {
+        List<Map<Column, Expression>> branches = new ArrayList<>();
+        List<Column> lowerKeys = new ArrayList<>(aggregate.keys());
+        List<AggregateCall> lowerCalls = new ArrayList<>();
+        List<AggregateCall> upperCalls = new ArrayList<>();
+        Map<Column, Expression> results = Plans.createPassThrough(aggregate.getOutputColumns());
+        for (List<AggregateCall> calls : callsByInputs.values()) {
+            Map<Column, Expression> branch = new LinkedHashMap<>();
+            AggregateCall branchCall = copyInputs(calls.getFirst(), branch);
+            Map<Column, Column> copies = Plans.zipColumns(calls.getFirst().arguments(), branchCall.arguments());
+            for (AggregateCall call : calls) {
+                upperCalls.add(Plans.createAggregateCall(
+                        call.name(),
+                        new ColumnRenamer(copies).renameColumns(call.arguments()),
+                        branchCall.filter(),
+                        call.outputs().getFirst()));
+            }
+            lowerKeys.addAll(branch.keySet());
+            branches.add(branch);
+        }
+        if (!plainCalls.isEmpty()) {
+            Map<Column, Expression> branch = new LinkedHashMap<>();
+            Column isPlain = allocator.allocateColumn("is_plain", DataType.BOOLEAN);
+            branch.put(isPlain, Literal.TRUE);
+            lowerKeys.add(isPlain);
+            for (AggregateCall call : plainCalls) {
+                Column output = call.outputs().getFirst();
+                Column lowerResult = allocator.allocateColumn(output.name(), output.type());
+                Column upperResult = allocator.allocateColumn(output.name(), output.type());
+                lowerCalls.add(AggregateCalls.replaceOutput(copyInputs(call, branch), lowerResult));
+                upperCalls.add(Plans.createAggregateCall("min", List.of(lowerResult), isPlain, upperResult));
+                results.put(output, AggregateCalls.applyEmptyResult(call, upperResult, context.evaluationContext()));
+            }
+            branches.add(branch);
+        }
+        PlanNode lower = new Aggregate(createExpand(aggregate, branches), lowerKeys, lowerCalls, AggregateStep.SINGLE);
+        return Plans.createProject(new Aggregate(lower, aggregate.keys(), upperCalls, AggregateStep.SINGLE), results);
+    }
+
+    /** Returns call on new argument and filter columns, and adds their values to branch. */
+    private AggregateCall copyInputs(AggregateCall call, Map<Column, Expression> branch) {
+        List<Column> arguments = Plans.allocateCopies(call.arguments(), allocator);
+        branch.putAll(Plans.zipColumns(arguments, call.arguments()));
+        Column filter = allocator.allocateColumn("is_selected", DataType.BOOLEAN);
+        branch.put(filter, call.filter() == null ? Literal.TRUE : call.filter());
+        return Plans.createAggregateCall(
+                call.name(), arguments, filter, call.outputs().getFirst());
+    }
+
+    private static Expand createExpand(Aggregate aggregate, List<Map<Column, Expression>> branches) {
+        List<Column> outputs = new ArrayList<>(aggregate.keys());
+        branches.forEach(branch -> outputs.addAll(branch.keySet()));
+        List<List<Expression>> projections = new ArrayList<>();
+        for (Map<Column, Expression> branch : branches) {
+            branch.putAll(Plans.createPassThrough(aggregate.keys()));
+            projections.add(Plans.mapList(
+                    outputs, column -> branch.getOrDefault(column, new Literal(null, column.type()))));
+        }
+        return new Expand(aggregate.input(), outputs, projections);
+    }
+}

@@ -1,0 +1,260 @@
+package io.nyala.optimizer.subquery;
+
+import static io.nyala.function.expression.Expressions.combineConjuncts;
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+import static io.nyala.optimizer.tree.Plans.concatenate;
+import static io.nyala.optimizer.tree.Plans.mapList;
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.And;
+import io.nyala.function.expression.Expression.Case;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.IsNull;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression.Or;
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.JoinKey;
+import io.nyala.plan.JoinKey.NullMatching;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.Sort;
+import io.nyala.plan.PlanNode.Unary;
+import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.plan.PlanNode.Values;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.DataType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Replaces every DependentJoin by ordinary joins, innermost first. A subquery whose correlated conditions can move to
+ * its top becomes a join on those conditions; any other goes to DomainPushdown.
+ */
+public final class DecorrelateSubqueries {
+    private final PlanningContext context;
+    private final ColumnAllocator allocator;
+
+    public DecorrelateSubqueries(PlanningContext context) {
+        this.context = context;
+        this.allocator = context.columnAllocator();
+    }
+
+    public PlanNode rewritePlan(PlanNode root) {
+        return PlanTraversal.rewriteBottomUp(
+                root, node -> node instanceof DependentJoin join ? decorrelateJoin(join) : node);
+    }
+
+    private PlanNode decorrelateJoin(DependentJoin join) {
+        PlanNode left = join.left();
+        PlanNode right = join.right();
+        if (join.kind() == JoinKind.MARK) {
+            Column mark = requireNonNull(join.mark());
+            return join.condition().equals(Literal.TRUE)
+                    ? decorrelateExists(left, right, mark)
+                    : decorrelateQuantified(left, right, join.condition(), mark);
+        }
+        List<Expression> conjuncts = splitConjuncts(join.condition());
+        if (join.kind() == JoinKind.INNER || (conjuncts.isEmpty() && PlanProperties.hasExactlyOneRow(right))) {
+            return decorrelateInner(left, right, conjuncts);
+        }
+        JoinKind kind = PlanProperties.isUniqueOn(right, Set.of()) ? JoinKind.LEFT : join.kind();
+        return decorrelateOuter(Plans.createJoin(kind, left, right, conjuncts));
+    }
+
+    private PlanNode decorrelateExists(PlanNode left, PlanNode right, Column mark) {
+        return switch (right) {
+            case Project _, Sort _ -> decorrelateExists(left, ((Unary) right).input(), mark);
+            case Aggregate aggregate
+            when !aggregate.keys().isEmpty() -> decorrelateExists(left, aggregate.input(), mark);
+            case Limit limit
+            when limit.offset() == 0 && limit.rowCount() > 0 && isCorrelated(right, left) ->
+                decorrelateExists(left, limit.input(), mark);
+            default -> {
+                PlanNode rows = isCorrelated(right, left) || PlanProperties.readsWorkTable(right)
+                        ? right
+                        : new Limit(right, 0, 1);
+                yield resolveJoin(new Join(JoinKind.MARK, left, rows, List.of(), Literal.TRUE, mark));
+            }
+        };
+    }
+
+    /** Decorrelates IN or ANY, whose mark is the three-valued OR of comparison over the rows of right. */
+    private PlanNode decorrelateQuantified(PlanNode left, PlanNode right, Expression comparison, Column mark) {
+        Set<Column> rightColumns = Plans.getOutputSet(right);
+        if (comparison instanceof Comparison(ComparisonOperator operator, Expression first, Expression second)
+                && operator == ComparisonOperator.EQUAL) {
+            boolean isReversed = Predicates.usesAny(first, rightColumns);
+            Expression leftValue = isReversed ? second : first;
+            Expression rightValue = isReversed ? first : second;
+            if (!Predicates.usesAny(leftValue, rightColumns) && Predicates.usesOnly(rightValue, rightColumns)) {
+                Map<Column, Expression> leftAssignments = new LinkedHashMap<>();
+                Map<Column, Expression> rightAssignments = new LinkedHashMap<>();
+                JoinKey key = new JoinKey(
+                        assignOuterValue(leftValue, left, leftAssignments),
+                        Plans.assignColumn(rightValue, rightAssignments, allocator),
+                        NullMatching.UNKNOWN);
+                return resolveJoin(new Join(
+                        JoinKind.MARK,
+                        Plans.appendColumns(left, leftAssignments),
+                        Plans.appendColumns(right, rightAssignments),
+                        List.of(key),
+                        Literal.TRUE,
+                        mark));
+            }
+        }
+        Column hasTrue = allocator.allocateColumn("has_true", DataType.BOOLEAN);
+        Column hasNull = allocator.allocateColumn("has_null", DataType.BOOLEAN);
+        PlanNode nullRows = new Filter(right, new IsNull(comparison));
+        PlanNode nullRowsCopy = ColumnRenamer.createForCopy(nullRows, allocator).renamePlan(nullRows);
+        PlanNode marked = decorrelateExists(
+                decorrelateExists(left, new Filter(right, comparison), hasTrue), nullRowsCopy, hasNull);
+        Expression unknown = new And(List.of(hasNull, new Literal(null, DataType.BOOLEAN)));
+        return Plans.appendColumns(marked, Map.of(mark, new Or(List.of(hasTrue, unknown))));
+    }
+
+    /** Like Plans.assignColumn, but a column of an enclosing query is projected too, since a key cannot refer to it. */
+    private Column assignOuterValue(Expression value, PlanNode left, Map<Column, Expression> assignments) {
+        if (value instanceof Column column && !left.getOutputColumns().contains(column)) {
+            Column copy = allocator.allocateColumn(column.name(), column.type());
+            assignments.put(copy, column);
+            return copy;
+        }
+        return Plans.assignColumn(value, assignments, allocator);
+    }
+
+    /** Moves the row-wise operators at the top of right above the join, where the outer columns are available. */
+    private PlanNode decorrelateInner(PlanNode left, PlanNode right, List<Expression> conjuncts) {
+        if (!isCorrelated(right, left)) {
+            return Plans.createJoin(JoinKind.INNER, left, right, conjuncts);
+        }
+        List<Column> leftColumns = left.getOutputColumns();
+        return switch (right) {
+            case Filter filter ->
+                decorrelateInner(left, filter.input(), concatenate(splitConjuncts(filter.condition()), conjuncts));
+            case Project project -> {
+                PlanNode input = decorrelateInner(left, project.input(), List.of());
+                yield Plans.addFilter(
+                        new Project(
+                                input,
+                                concatenate(leftColumns, project.outputs()),
+                                concatenate(leftColumns, project.expressions())),
+                        conjuncts);
+            }
+            case Unnest unnest ->
+                Plans.addFilter(
+                        PlanTraversal.replaceInput(unnest, decorrelateInner(left, unnest.input(), List.of())),
+                        conjuncts);
+            case Values values -> {
+                List<List<Expression>> rows = mapList(values.rows(), row -> concatenate(leftColumns, row));
+                yield Plans.addFilter(new Expand(left, concatenate(leftColumns, values.outputs()), rows), conjuncts);
+            }
+            case Aggregate aggregate
+            when aggregate.keys().isEmpty() -> {
+                Join join = hoistOuterOperands(Plans.createJoin(JoinKind.INNER, left, aggregate, List.of()));
+                DomainPushdown pushdown = new DomainPushdown(join.left(), join.right(), context);
+                yield Plans.addFilter(
+                        pushdown.joinScalarAggregate(join.left(), pushdown.getOuterColumns(), (Aggregate) join.right()),
+                        conjuncts);
+            }
+            default -> resolveJoin(Plans.createJoin(JoinKind.INNER, left, right, conjuncts));
+        };
+    }
+
+    /** Evaluates the select list of a LEFT or SINGLE subquery after the join, for matched rows only. */
+    private PlanNode decorrelateOuter(Join join) {
+        Set<Column> leftColumns = Plans.getOutputSet(join.left());
+        if (!(join.right() instanceof Project project)
+                || !join.condition().equals(Literal.TRUE)
+                || !isCorrelated(project, join.left())
+                || project.expressions().stream()
+                        .allMatch(value -> value instanceof Column column && !leftColumns.contains(column))) {
+            return resolveJoin(join);
+        }
+        Column isMatched = allocator.allocateColumn("is_matched", DataType.BOOLEAN);
+        PlanNode right = Plans.appendColumns(project.input(), Map.of(isMatched, Literal.TRUE));
+        Map<Column, Expression> assignments =
+                Plans.createPassThrough(join.left().getOutputColumns());
+        Plans.getAssignments(project)
+                .forEach((output, value) -> assignments.put(
+                        output,
+                        value.equals(output)
+                                ? value
+                                : new Case(
+                                        List.of(isMatched),
+                                        List.of(value),
+                                        new Literal(null, value.type()),
+                                        value.type())));
+        return Plans.createProject(
+                resolveJoin(Plans.createJoin(join.kind(), join.left(), right, List.of())), assignments);
+    }
+
+    /** Removes the references of join's right input to its left input. */
+    private PlanNode resolveJoin(Join dependent) {
+        LiftedPredicates lifted =
+                LiftedPredicates.liftPredicates(dependent.right(), Plans.getOutputSet(dependent.left()));
+        if (lifted != null && (lifted.predicates().isEmpty() || canAvoidDomain(dependent))) {
+            return replaceRight(dependent, lifted.node(), lifted.predicates());
+        }
+        Join join = hoistOuterOperands(dependent);
+        DomainPushdown pushdown = new DomainPushdown(join.left(), join.right(), context);
+        DomainPushdown.Bound bound = pushdown.bindPlan(join.right());
+        return replaceRight(join, bound.node(), bound.matchBindings(pushdown.getOuterColumns()));
+    }
+
+    private boolean canAvoidDomain(Join join) {
+        return context.isEnabled(OptionalRule.SIMPLIFY_SUBQUERIES) || !PlanProperties.isDeterministic(join.left());
+    }
+
+    private static Join replaceRight(Join join, PlanNode right, List<Expression> conjuncts) {
+        Expression condition = combineConjuncts(concatenate(conjuncts, splitConjuncts(join.condition())));
+        Join result = new Join(join.kind(), join.left(), right, join.keys(), condition, join.mark());
+        return join.kind() == JoinKind.SINGLE && PlanProperties.hasAtMostOneMatch(result)
+                ? new Join(JoinKind.LEFT, join.left(), right, join.keys(), condition, null)
+                : result;
+    }
+
+    /** Computes f(outer) of each "inner = f(outer)" in the left input, so that the equality can supply a binding. */
+    private Join hoistOuterOperands(Join join) {
+        Set<Column> leftColumns = Plans.getOutputSet(join.left());
+        Map<Column, Expression> assignments = new LinkedHashMap<>();
+        UnaryOperator<Expression> hoistOperand = operand -> Predicates.dependsOnlyOn(operand, leftColumns)
+                        && !Predicates.needsGuard(operand)
+                        && !FunctionRegistry.isVolatile(operand)
+                ? Plans.assignColumn(operand, assignments, allocator)
+                : operand;
+        UnaryOperator<Expression> hoistFromCondition = condition -> combineConjuncts(mapList(
+                splitConjuncts(condition),
+                conjunct -> Predicates.isEquality(conjunct) && !Predicates.usesOnly(conjunct, leftColumns)
+                        ? conjunct.withChildren(mapList(conjunct.getChildren(), hoistOperand))
+                        : conjunct));
+        PlanNode right = PlanTraversal.rewriteBottomUp(
+                join.right(),
+                node -> node instanceof Filter ? NodeExpressions.rewriteExpressions(node, hoistFromCondition) : node);
+        return (Join) PlanTraversal.replaceInputs(join, List.of(Plans.appendColumns(join.left(), assignments), right));
+    }
+
+    private static boolean isCorrelated(PlanNode right, PlanNode left) {
+        return Correlation.isCorrelated(right, Plans.getOutputSet(left));
+    }
+}

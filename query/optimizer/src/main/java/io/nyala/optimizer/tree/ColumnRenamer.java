@@ -1,0 +1,207 @@
+package io.nyala.optimizer.tree;
+
+import static io.nyala.optimizer.tree.Plans.mapList;
+
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.JoinKey;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RecursiveUnion;
+import io.nyala.plan.PlanNode.RemoteSource;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.Sort;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanNode.TableWrite;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.PlanNode.Unary;
+import io.nyala.plan.PlanNode.UnionAll;
+import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.plan.PlanNode.Values;
+import io.nyala.plan.PlanNode.VirtualScan;
+import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.PlanNode.WorkTableScan;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.SortKey;
+import io.nyala.plan.WindowCall;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces columns throughout a subplan, where they are defined and where they are used. */
+public final class ColumnRenamer {
+    private final Map<Column, Column> replacements;
+
+    public ColumnRenamer(Map<Column, Column> replacements) {
+        this.replacements = replacements;
+    }
+
+    /** Returns a renamer that gives a new id to every column that root defines. Outer references are kept. */
+    public static ColumnRenamer createForCopy(PlanNode root, ColumnAllocator allocator) {
+        List<Column> columns = listDefinedColumns(root);
+        return new ColumnRenamer(Plans.zipColumns(columns, Plans.allocateCopies(columns, allocator)));
+    }
+
+    /** Returns the columns that the nodes of root emit or scan, in an order that depends only on its shape. */
+    public static List<Column> listDefinedColumns(PlanNode root) {
+        Set<Column> columns = new LinkedHashSet<>();
+        PlanTraversal.visitNodes(root, node -> {
+            if (node instanceof TableScan scan) {
+                columns.addAll(mapList(scan.columns(), ScanColumn::column));
+            }
+            columns.addAll(node.getOutputColumns());
+        });
+        return List.copyOf(columns);
+    }
+
+    public Column renameColumn(Column column) {
+        return replacements.getOrDefault(column, column);
+    }
+
+    public List<Column> renameColumns(List<Column> columns) {
+        return mapList(columns, this::renameColumn);
+    }
+
+    public PlanNode renamePlan(PlanNode root) {
+        return PlanTraversal.rewriteBottomUp(root, this::renameNode);
+    }
+
+    private PlanNode renameNode(PlanNode original) {
+        PlanNode node = NodeExpressions.rewriteExpressions(
+                original, expression -> Expressions.replaceColumns(expression, replacements));
+        return switch (node) {
+            case Unary unary -> renameUnary(unary);
+            case TableScan scan ->
+                new TableScan(
+                        scan.scanId(),
+                        scan.tableId(),
+                        scan.tableName(),
+                        mapList(scan.columns(), this::renameScanColumn),
+                        scan.filter(),
+                        renameColumns(scan.outputs()),
+                        scan.isReplicated());
+            case VirtualScan scan ->
+                new VirtualScan(scan.table(), renameColumns(scan.outputs()), scan.columnIndexes(), scan.filterHint());
+            case Values values -> new Values(renameColumns(values.outputs()), values.rows());
+            case Join join ->
+                new Join(
+                        join.kind(),
+                        join.left(),
+                        join.right(),
+                        mapList(join.keys(), this::renameJoinKey),
+                        join.condition(),
+                        renameNullable(join.mark()));
+            case DependentJoin join ->
+                new DependentJoin(
+                        join.kind(), join.left(), join.right(), join.condition(), renameNullable(join.mark()));
+            case UnionAll union ->
+                new UnionAll(
+                        union.inputs(),
+                        mapList(union.inputColumns(), this::renameColumns),
+                        renameColumns(union.outputs()));
+            case RecursiveUnion union ->
+                new RecursiveUnion(
+                        union.workTableId(),
+                        union.anchor(),
+                        union.step(),
+                        union.isDistinct(),
+                        renameColumns(union.outputs()));
+            case WorkTableScan scan -> new WorkTableScan(scan.workTableId(), renameColumns(scan.outputs()));
+            case RemoteSource source -> new RemoteSource(source.fragmentId(), renameColumns(source.outputs()));
+        };
+    }
+
+    private PlanNode renameUnary(Unary node) {
+        PlanNode input = node.input();
+        return switch (node) {
+            case Filter _, Limit _ -> node;
+            case Project project -> new Project(input, renameColumns(project.outputs()), project.expressions());
+            case Unnest unnest ->
+                new Unnest(
+                        input,
+                        mapList(
+                                unnest.calls(),
+                                call -> new SetCall(call.name(), call.arguments(), renameColumns(call.outputs()))),
+                        renameNullable(unnest.ordinality()));
+            case Aggregate aggregate ->
+                new Aggregate(
+                        input,
+                        renameColumns(aggregate.keys()),
+                        mapList(aggregate.calls(), this::renameAggregateCall),
+                        aggregate.step());
+            case Expand expand -> new Expand(input, renameColumns(expand.outputs()), expand.projections());
+            case Window window ->
+                new Window(
+                        input,
+                        renameColumns(window.partitionBy()),
+                        renameSortKeys(window.orderBy()),
+                        mapList(window.calls(), this::renameWindowCall));
+            case Sort sort -> new Sort(input, renameSortKeys(sort.keys()));
+            case TopN topN -> new TopN(input, renameSortKeys(topN.keys()), topN.rowCount());
+            case TableWrite write ->
+                new TableWrite(
+                        input,
+                        write.tableId(),
+                        mapList(write.columns(), this::renameScanColumn),
+                        write.columnNames(),
+                        renameColumn(write.output()));
+        };
+    }
+
+    private @Nullable Column renameNullable(@Nullable Column column) {
+        return column == null ? null : renameColumn(column);
+    }
+
+    private ScanColumn renameScanColumn(ScanColumn column) {
+        return new ScanColumn(renameColumn(column.column()), column.tableColumnId(), column.partitionKeyIndex());
+    }
+
+    private JoinKey renameJoinKey(JoinKey key) {
+        return new JoinKey(renameColumn(key.left()), renameColumn(key.right()), key.nullMatching());
+    }
+
+    private List<SortKey> renameSortKeys(List<SortKey> keys) {
+        return mapList(keys, key -> new SortKey(renameColumn(key.column()), key.isDescending(), key.isNullsFirst()));
+    }
+
+    private AggregateCall renameAggregateCall(AggregateCall call) {
+        return new AggregateCall(
+                call.name(),
+                renameColumns(call.arguments()),
+                renameNullable(call.filter()),
+                call.isDistinct(),
+                renameSortKeys(call.orderBy()),
+                renameColumns(call.inputStates()),
+                renameColumns(call.outputs()));
+    }
+
+    private WindowCall renameWindowCall(WindowCall call) {
+        WindowCall.Frame frame = call.frame();
+        return new WindowCall(
+                call.name(),
+                renameColumns(call.arguments()),
+                renameNullable(call.filter()),
+                new WindowCall.Frame(
+                        frame.unit(),
+                        renameBound(frame.start()),
+                        renameBound(frame.end()),
+                        frame.exclusion(),
+                        renameNullable(frame.rangeKey())),
+                renameColumn(call.output()));
+    }
+
+    private WindowCall.Bound renameBound(WindowCall.Bound bound) {
+        return new WindowCall.Bound(bound.kind(), renameNullable(bound.value()));
+    }
+}

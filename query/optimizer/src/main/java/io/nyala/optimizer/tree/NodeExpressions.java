@@ -1,0 +1,163 @@
+package io.nyala.optimizer.tree;
+
+import static io.nyala.optimizer.tree.Plans.mapList;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.JoinKey;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.Sort;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanNode.TableWrite;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.plan.PlanNode.Values;
+import io.nyala.plan.PlanNode.VirtualScan;
+import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.SortKey;
+import io.nyala.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Access to the scalar expressions of one plan node, not counting its inputs. */
+public final class NodeExpressions {
+    private NodeExpressions() {}
+
+    public static List<Expression> getExpressions(PlanNode node) {
+        return switch (node) {
+            case TableScan scan -> List.of(scan.filter());
+            case VirtualScan scan -> List.of(scan.filterHint());
+            case Filter filter -> List.of(filter.condition());
+            case Project project -> project.expressions();
+            case Join join -> List.of(join.condition());
+            case DependentJoin join -> List.of(join.condition());
+            case Values values -> flattenRows(values.rows());
+            case Expand expand -> flattenRows(expand.projections());
+            case Unnest unnest -> flattenRows(mapList(unnest.calls(), SetCall::arguments));
+            default -> List.of();
+        };
+    }
+
+    public static boolean containsExpression(PlanNode node, Predicate<Expression> predicate) {
+        for (Expression expression : getExpressions(node)) {
+            if (predicate.test(expression)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Applies rewriter to each expression of getExpressions. */
+    public static PlanNode rewriteExpressions(PlanNode node, UnaryOperator<Expression> rewriter) {
+        return switch (node) {
+            case TableScan scan -> replaceFilter(scan, rewriter.apply(scan.filter()));
+            case VirtualScan scan ->
+                new VirtualScan(scan.table(), scan.outputs(), scan.columnIndexes(), rewriter.apply(scan.filterHint()));
+            case Filter filter -> new Filter(filter.input(), rewriter.apply(filter.condition()));
+            case Project project ->
+                new Project(project.input(), project.outputs(), mapList(project.expressions(), rewriter));
+            case Join join ->
+                new Join(
+                        join.kind(),
+                        join.left(),
+                        join.right(),
+                        join.keys(),
+                        rewriter.apply(join.condition()),
+                        join.mark());
+            case DependentJoin join ->
+                new DependentJoin(
+                        join.kind(), join.left(), join.right(), rewriter.apply(join.condition()), join.mark());
+            case Values values -> new Values(values.outputs(), mapList(values.rows(), row -> mapList(row, rewriter)));
+            case Expand expand ->
+                new Expand(
+                        expand.input(), expand.outputs(), mapList(expand.projections(), row -> mapList(row, rewriter)));
+            case Unnest unnest ->
+                new Unnest(
+                        unnest.input(),
+                        mapList(
+                                unnest.calls(),
+                                call -> new SetCall(call.name(), mapList(call.arguments(), rewriter), call.outputs())),
+                        unnest.ordinality());
+            default -> node;
+        };
+    }
+
+    public static TableScan replaceFilter(TableScan scan, Expression filter) {
+        return new TableScan(
+                scan.scanId(),
+                scan.tableId(),
+                scan.tableName(),
+                scan.columns(),
+                filter,
+                scan.outputs(),
+                scan.isReplicated());
+    }
+
+    /** Adds to columns those that node reads, in expressions and as keys or arguments. */
+    public static void collectUsedColumns(PlanNode node, Set<Column> columns) {
+        for (Expression expression : getExpressions(node)) {
+            Expressions.collectColumns(expression, columns);
+        }
+        switch (node) {
+            case Aggregate aggregate -> {
+                columns.addAll(aggregate.keys());
+                for (AggregateCall call : aggregate.calls()) {
+                    columns.addAll(call.arguments());
+                    addNullable(call.filter(), columns);
+                    columns.addAll(getSortColumns(call.orderBy()));
+                }
+            }
+            case Join join -> {
+                for (JoinKey key : join.keys()) {
+                    columns.add(key.left());
+                    columns.add(key.right());
+                }
+            }
+            case Window window -> {
+                columns.addAll(window.partitionBy());
+                columns.addAll(getSortColumns(window.orderBy()));
+                for (WindowCall call : window.calls()) {
+                    columns.addAll(call.arguments());
+                    addNullable(call.filter(), columns);
+                    addNullable(call.frame().start().value(), columns);
+                    addNullable(call.frame().end().value(), columns);
+                    addNullable(call.frame().rangeKey(), columns);
+                }
+            }
+            case Sort sort -> columns.addAll(getSortColumns(sort.keys()));
+            case TopN topN -> columns.addAll(getSortColumns(topN.keys()));
+            case TableWrite write -> columns.addAll(mapList(write.columns(), ScanColumn::column));
+            default -> {}
+        }
+    }
+
+    public static List<Column> getSortColumns(List<SortKey> keys) {
+        return mapList(keys, SortKey::column);
+    }
+
+    private static void addNullable(@Nullable Column column, Set<Column> columns) {
+        if (column != null) {
+            columns.add(column);
+        }
+    }
+
+    private static List<Expression> flattenRows(List<List<Expression>> rows) {
+        List<Expression> expressions = new ArrayList<>();
+        rows.forEach(expressions::addAll);
+        return expressions;
+    }
+}

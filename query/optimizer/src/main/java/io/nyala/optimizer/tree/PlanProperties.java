@@ -1,0 +1,143 @@
+package io.nyala.optimizer.tree;
+
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.JoinKey;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RecursiveUnion;
+import io.nyala.plan.PlanNode.Sort;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.PlanNode.Unary;
+import io.nyala.plan.PlanNode.Values;
+import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.PlanNode.WorkTableScan;
+import io.nyala.plan.PlanTraversal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Properties of subplans that follow from their structure, and so hold for any data. */
+public final class PlanProperties {
+    /** Aggregates whose result depends on the order of their input. */
+    private static final Set<String> ORDER_SENSITIVE_AGGREGATES =
+            Set.of("array_agg", "string_agg", "json_agg", "json_object_agg");
+
+    private PlanProperties() {}
+
+    public static boolean hasExactlyOneRow(PlanNode node) {
+        return switch (node) {
+            case Values values -> values.rows().size() == 1;
+            case Aggregate aggregate -> aggregate.keys().isEmpty();
+            case Project _, Sort _, Window _ -> hasExactlyOneRow(((Unary) node).input());
+            case Join join ->
+                join.kind() == JoinKind.INNER
+                        && join.keys().isEmpty()
+                        && join.condition().equals(Literal.TRUE)
+                        && hasExactlyOneRow(join.left())
+                        && hasExactlyOneRow(join.right());
+            default -> false;
+        };
+    }
+
+    /** Whether no two rows agree in all of columns. With no columns: whether there is at most one row. */
+    public static boolean isUniqueOn(PlanNode node, Set<Column> columns) {
+        return switch (node) {
+            case Values values -> values.rows().size() <= 1;
+            case Aggregate aggregate ->
+                columns.containsAll(aggregate.keys())
+                        || isUniqueOn(
+                                aggregate.input(),
+                                new HashSet<>(Plans.filterList(aggregate.keys(), columns::contains)));
+            case Project project -> {
+                Set<Column> inputColumns = new HashSet<>();
+                Plans.getAssignments(project).forEach((output, expression) -> {
+                    if (columns.contains(output) && expression instanceof Column column) {
+                        inputColumns.add(column);
+                    }
+                });
+                yield isUniqueOn(project.input(), inputColumns);
+            }
+            case Limit limit when limit.rowCount() <= 1 -> true;
+            case TopN topN when topN.rowCount() <= 1 -> true;
+            case Filter _, Sort _, Window _, Limit _, TopN _ -> isUniqueOn(((Unary) node).input(), columns);
+            case Join join ->
+                switch (join.kind()) {
+                    case SEMI, ANTI, MARK, SINGLE -> isUniqueOn(join.left(), columns);
+                    case INNER, LEFT -> isUniqueOn(join.left(), columns) && hasAtMostOneMatch(join);
+                    default -> false;
+                };
+            default -> false;
+        };
+    }
+
+    /** Whether each left row of join matches at most one right row. */
+    public static boolean hasAtMostOneMatch(Join join) {
+        Set<Column> rightColumns = Plans.getOutputSet(join.right());
+        Set<Column> keyColumns = new HashSet<>(Plans.mapList(join.keys(), JoinKey::right));
+        for (Expression conjunct : splitConjuncts(join.condition())) {
+            if (Predicates.isEquality(conjunct) && !FunctionRegistry.isVolatile(conjunct)) {
+                List<Expression> operands = conjunct.getChildren();
+                for (int side = 0; side < 2; side++) {
+                    if (operands.get(side) instanceof Column column
+                            && !Predicates.usesAny(operands.get(1 - side), rightColumns)) {
+                        keyColumns.add(column);
+                    }
+                }
+            }
+        }
+        return isUniqueOn(join.right(), keyColumns);
+    }
+
+    public static boolean isOrderSensitive(AggregateCall call) {
+        return ORDER_SENSITIVE_AGGREGATES.contains(call.name());
+    }
+
+    /** Whether two executions of root give the same multiset of rows. */
+    public static boolean isDeterministic(PlanNode root) {
+        return !PlanTraversal.containsNode(
+                root,
+                node -> dependsOnArrivalOrder(node)
+                        || NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile));
+    }
+
+    public static boolean readsWorkTable(PlanNode node) {
+        if (node instanceof RecursiveUnion union) {
+            return PlanTraversal.containsNode(
+                    union,
+                    descendant -> descendant instanceof WorkTableScan scan
+                            && !PlanTraversal.containsNode(
+                                    union,
+                                    owner -> owner instanceof RecursiveUnion recursion
+                                            && recursion.workTableId() == scan.workTableId()));
+        }
+        return node instanceof WorkTableScan || node.getInputs().stream().anyMatch(PlanProperties::readsWorkTable);
+    }
+
+    private static boolean dependsOnArrivalOrder(PlanNode node) {
+        return switch (node) {
+            case Limit _, TopN _, Window _ -> true;
+            case Aggregate aggregate ->
+                aggregate.calls().stream().anyMatch(call -> isOrderSensitive(call) || isRoundingSensitive(call));
+            default -> false;
+        };
+    }
+
+    /** Floating-point addition is not associative, and sketches depend on how their input is split. */
+    private static boolean isRoundingSensitive(AggregateCall call) {
+        return call.name().startsWith("approx_")
+                || (call.outputs().getFirst().type().kind().isFloatingPoint()
+                        && !call.name().equals("min")
+                        && !call.name().equals("max"));
+    }
+}
