@@ -4,8 +4,8 @@ import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanPrinter;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The result of planning. As PlanPrinter annotations, it supplies the estimates of EXPLAIN.
@@ -13,7 +13,8 @@ import java.util.Map;
  * @param scans indexed by scanId
  * @param estimatedRowCounts the output rows over all workers of most nodes of plan, by node identity
  */
-public record PlannedQuery(DistributedPlan plan, List<ScanFiles> scans, Map<PlanNode, Double> estimatedRowCounts)
+public record PlannedQuery(
+        DistributedPlan plan, List<ScanFiles> scans, IdentityHashMap<PlanNode, Double> estimatedRowCounts)
         implements PlanPrinter.Annotations {
     @Override
     public String describeNode(Fragment fragment, int nodeIndex, PlanNode node) {

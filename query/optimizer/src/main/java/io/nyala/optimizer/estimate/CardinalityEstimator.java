@@ -39,7 +39,6 @@ import io.nyala.vector.DataType;
 import io.nyala.vector.Interval;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Estimates the output of plan nodes from pruned file lists and column statistics. Results are cached by node identity. */
@@ -48,7 +47,7 @@ public final class CardinalityEstimator {
     private static final double DEFAULT_ITERATION_COUNT = 10;
 
     private final PartitionPruner pruner;
-    private final Map<PlanNode, Estimate> estimates = new IdentityHashMap<>();
+    private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
 
     public CardinalityEstimator(PartitionPruner pruner) {
         this.pruner = pruner;

@@ -27,7 +27,6 @@ import io.nyala.plan.PlanNode.UnionAll;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -38,7 +37,7 @@ final class FragmentBuilder {
     private final CostModel costModel;
     private final List<Fragment> fragments = new ArrayList<>();
     private final List<ScanFiles> scans = new ArrayList<>();
-    private final Map<PlanNode, Double> rowCounts = new IdentityHashMap<>();
+    private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
     FragmentBuilder(PlanningContext context, PartitionPruner pruner, CostModel costModel) {
         this.context = context;

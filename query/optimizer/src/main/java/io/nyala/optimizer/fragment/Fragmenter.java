@@ -217,7 +217,7 @@ public final class Fragmenter {
     private Distribution distributeUnion(UnionAll union) {
         boolean isLocal = PlanProperties.readsWorkTable(union);
         Map<Placement, List<Branch>> branchesByPlacement = new LinkedHashMap<>();
-        Map<PlanNode, List<Column>> columnsByNode = new IdentityHashMap<>();
+        IdentityHashMap<PlanNode, List<Column>> columnsByNode = new IdentityHashMap<>();
         for (int index = 0; index < union.inputs().size(); index++) {
             PlanNode input = union.inputs().get(index);
             for (Branch branch : (isLocal ? gatherPlan(input) : distributePlan(input)).branches()) {
