@@ -24,31 +24,19 @@ final class KeyRangeFilter {
 
     /** Returns false only if no file of manifest satisfies condition. */
     boolean mayMatch(Expression condition, Manifest manifest) {
-        switch (condition) {
-            case And and -> {
-                for (Expression operand : and.operands()) {
-                    if (!mayMatch(operand, manifest)) {
-                        return false;
-                    }
-                }
-                return true;
-            }
-            case Or or -> {
-                return or.operands().stream().anyMatch(operand -> mayMatch(operand, manifest));
-            }
-            case InList inList -> {
-                return inList.candidates().stream()
+        return switch (condition) {
+            case And and -> and.operands().stream().allMatch(operand -> mayMatch(operand, manifest));
+            case Or or -> or.operands().stream().anyMatch(operand -> mayMatch(operand, manifest));
+            case InList inList ->
+                inList.candidates().stream()
                         .anyMatch(candidate ->
                                 mayMatch(Predicates.createEquality(inList.operand(), candidate), manifest));
-            }
-            case IsNull(Column column) -> {
-                return manifest.hasNullKey(requireNonNull(keyIndexes.get(column)));
-            }
+            case IsNull(Column column) -> manifest.hasNullKey(requireNonNull(keyIndexes.get(column)));
             default -> {
                 Predicates.ColumnBound bound = Predicates.findColumnBound(condition);
-                return bound == null || overlapsRange(bound, manifest);
+                yield bound == null || overlapsRange(bound, manifest);
             }
-        }
+        };
     }
 
     private boolean overlapsRange(Predicates.ColumnBound bound, Manifest manifest) {

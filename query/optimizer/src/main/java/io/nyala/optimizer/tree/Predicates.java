@@ -182,25 +182,21 @@ public final class Predicates {
 
     /** Returns the columns in which a NULL keeps condition from being true. */
     public static Set<Column> getNullRejectedColumns(Expression condition) {
-        switch (condition) {
+        return switch (condition) {
             case And and -> {
                 Set<Column> columns = new HashSet<>();
                 and.operands().forEach(operand -> columns.addAll(getNullRejectedColumns(operand)));
-                return columns;
+                yield columns;
             }
             case Or or -> {
                 Set<Column> columns = getNullRejectedColumns(or.operands().getFirst());
                 for (Expression operand : or.operands().subList(1, or.operands().size())) {
                     columns.retainAll(getNullRejectedColumns(operand));
                 }
-                return columns;
+                yield columns;
             }
-            case Not(IsNull(Expression operand)) -> {
-                return getStrictColumns(operand);
-            }
-            default -> {
-                return getStrictColumns(condition);
-            }
-        }
+            case Not(IsNull(Expression operand)) -> getStrictColumns(operand);
+            default -> getStrictColumns(condition);
+        };
     }
 }
