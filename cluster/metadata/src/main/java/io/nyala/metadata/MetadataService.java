@@ -34,7 +34,7 @@ public interface MetadataService {
 
     /**
      * Applies changes atomically and exactly once, and closes writeIds, whose files outside changes are then deleted.
-     * Any error aborts writeIds, except STATEMENT_COMPLETION_UNKNOWN, after which the commit may or may not be applied.
+     * After STATEMENT_COMPLETION_UNKNOWN the commit may or may not be applied; any other error aborts writeIds.
      *
      * @param writeIds must include the write of every new file
      * @param sync whether to return only once every coordinator's later queries see the commit

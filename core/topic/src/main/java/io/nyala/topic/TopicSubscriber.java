@@ -82,7 +82,15 @@ public final class TopicSubscriber implements AutoCloseable {
         subscribe();
     }
 
-    /** Fetches and applies all that the publisher at address has beyond the sink's version. Timeout is per batch. */
+    /** Subscribes again at once, because the publishers or the sink's version have changed by other means. */
+public void resubscribe() {
+scheduler.execute(() -> {
+if (subscription != null) { endSubscription(subscription); }
+subscribe();
+});
+}
+
+/** Fetches and applies all that the publisher at address has beyond the sink's version. Timeout is per batch. */
     public CompletableFuture<Void> fetchFrom(NodeAddress address, Lane lane, Duration timeout) {
         return CompletableFuture.supplyAsync(this::readCursor, applyExecutor)
                 .thenCompose(cursor -> transport
@@ -136,6 +144,7 @@ public final class TopicSubscriber implements AutoCloseable {
     }
 
     private void sendSubscribe(TopicCursor cursor) {
+if (subscription != null) { return; }
         List<NodeAddress> addresses = publishers.get();
         if (closed || addresses.isEmpty()) {
             scheduler.schedule(NEXT_ROUND_DELAY, this::subscribe);

@@ -12,6 +12,7 @@ import io.nyala.metadata.Grant;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.ViewDefinition;
+import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.DataType;
 import io.nyala.vector.ValueCodec;
 import java.io.IOException;
@@ -144,7 +145,9 @@ public final class BinaryReader {
         return new Role(readInt(), readString(), readBoolean(), readBoolean(), (String) readValue(), readInts());
     }
 
-    public Grant readGrant() {
+    public NodeIdentity readNodeIdentity() { return new NodeIdentity(readString(), readLong()); }
+
+public Grant readGrant() {
         return new Grant(readInt(), readEnum(Privilege.class));
     }
 

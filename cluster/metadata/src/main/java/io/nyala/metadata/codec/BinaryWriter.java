@@ -9,6 +9,7 @@ import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.ViewDefinition;
+import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.DataType;
 import io.nyala.vector.ValueCodec;
 import java.io.IOException;
@@ -93,7 +94,8 @@ public final class BinaryWriter {
                 writeFields(role.id(), role.name(), role.superuser(), role.canLogin())
                         .writeValue(role.scramVerifier())
                         .writeFields(role.memberOfIds());
-            case Grant grant -> writeFields(grant.granteeId(), grant.privilege());
+            case NodeIdentity identity -> writeFields(identity.name(), identity.incarnation());
+case Grant grant -> writeFields(grant.granteeId(), grant.privilege());
             case ColumnStatistics statistics ->
                 writeFields(statistics.distinctCount(), Float.floatToIntBits((float) statistics.nullFraction()))
                         .writeValue(statistics.minimum())

@@ -2,8 +2,13 @@ package io.nyala.metadata.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +28,20 @@ public final class Blob {
         this.content = mappedContent;
     }
 
-    /** Hashes the content on first use, since most blobs are replaced before they are ever stored. */
+    public static Map<BlobId, Blob> indexBlobs(Collection<Blob> blobs) {
+Map<BlobId, Blob> blobsById = new LinkedHashMap<>();
+blobs.forEach(blob -> blobsById.put(blob.getId(), blob));
+return blobsById;
+}
+
+/** Returns the blob with blobId, which blobsById must contain. */
+public static Blob requireBlob(Map<BlobId, Blob> blobsById, BlobId blobId) {
+Blob blob = blobsById.get(blobId);
+if (blob == null) { throw new NyalaException(SqlState.DATA_CORRUPTED, "metadata blob " + blobId + " is missing"); }
+return blob;
+}
+
+/** Hashes the content on first use, since most blobs are replaced before they are ever stored. */
     public BlobId getId() {
         BlobId knownId = id;
         if (knownId == null) {

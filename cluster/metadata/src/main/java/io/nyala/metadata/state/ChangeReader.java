@@ -85,11 +85,11 @@ public final class ChangeReader {
                 new Operation.SetStatistics(in.readInt(), in.readMap(in::readInt, in::readColumnStatistics));
             case RECORD_COMMIT_ID -> new Operation.RecordCommitId(in.readLong());
             case ALLOCATE_OBJECT_IDS -> new Operation.AllocateObjectIds(in.readInt());
-            case BEGIN_WRITE -> new Operation.BeginWrite(in.readString());
+            case BEGIN_WRITE -> new Operation.BeginWrite(in.readNodeIdentity());
             case CLOSE_WRITE -> new Operation.CloseWrite(in.readLong());
             case PURGE_RETIRED -> new Operation.PurgeRetired(in.readLong());
             case SET_WITNESSES -> new Operation.SetWitnesses(in.readStrings());
-            case CONFIRM_WITNESSES -> new Operation.ConfirmWitnesses();
+            case CONFIRM_WITNESSES -> new Operation.ConfirmWitnesses(in.readLong());
             case BEGIN_EPOCH -> new Operation.BeginEpoch();
         };
     }

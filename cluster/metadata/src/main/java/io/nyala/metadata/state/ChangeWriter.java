@@ -127,11 +127,11 @@ public final class ChangeWriter {
             case Operation.SetStatistics o -> List.of(ChangeTag.SET_STATISTICS, o.tableId(), o.statisticsByColumnId());
             case Operation.RecordCommitId o -> List.of(ChangeTag.RECORD_COMMIT_ID, o.commitId());
             case Operation.AllocateObjectIds o -> List.of(ChangeTag.ALLOCATE_OBJECT_IDS, o.count());
-            case Operation.BeginWrite o -> List.of(ChangeTag.BEGIN_WRITE, o.workerName());
+            case Operation.BeginWrite o -> List.of(ChangeTag.BEGIN_WRITE, o.coordinator());
             case Operation.CloseWrite o -> List.of(ChangeTag.CLOSE_WRITE, o.writeId());
             case Operation.PurgeRetired o -> List.of(ChangeTag.PURGE_RETIRED, o.maxVersion());
             case Operation.SetWitnesses o -> List.of(ChangeTag.SET_WITNESSES, o.workerNames());
-            case Operation.ConfirmWitnesses _ -> List.of(ChangeTag.CONFIRM_WITNESSES);
+            case Operation.ConfirmWitnesses o -> List.of(ChangeTag.CONFIRM_WITNESSES, o.sinceVersion());
             case Operation.BeginEpoch _ -> List.of(ChangeTag.BEGIN_EPOCH);
         };
     }

@@ -8,7 +8,7 @@ import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -48,11 +48,11 @@ public record Delta(ByteString bytes, List<Blob> externalBlobs) {
         return reader.readList(reader::readBlobId);
     }
 
-    static List<Change> readOperations(ByteString encodedDelta, Function<BlobId, Blob> blobSource) {
+    static List<Change> readOperations(ByteString encodedDelta, Map<BlobId, Blob> blobs) {
         BinaryReader reader = new BinaryReader(encodedDelta);
         reader.readLong();
         Iterator<BlobId> blobIds = reader.readList(reader::readBlobId).iterator();
         return ChangeReader.readChanges(
-                reader, () -> blobIds.hasNext() ? blobSource.apply(blobIds.next()) : new Blob(reader.readBytes()));
+                reader, () -> blobIds.hasNext() ? Blob.requireBlob(blobs,blobIds.next()) : new Blob(reader.readBytes()));
     }
 }

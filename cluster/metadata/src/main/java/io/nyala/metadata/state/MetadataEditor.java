@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,17 +41,17 @@ public final class MetadataEditor {
         state.version++;
     }
 
-    /** @param blobSource returns each blob of Delta.readBlobIds */
-    public static Result applyDelta(MetadataState base, ByteString encodedDelta, Function<BlobId, Blob> blobSource) {
+    /** @param blobs has each blob of Delta.readBlobIds */
+    public static Result applyDelta(MetadataState base, ByteString encodedDelta, Map<BlobId, Blob> blobs) {
         if (Delta.readPreviousHash(encodedDelta) != base.chainHash) {
             throw new NyalaException(
                     SqlState.DATA_CORRUPTED, "the metadata log has forked at or before version " + base.version);
         }
         MetadataEditor editor = new MetadataEditor(base);
-        Delta.readOperations(encodedDelta, blobSource).forEach(editor::applyOperation);
+        Delta.readOperations(encodedDelta, blobs).forEach(editor::applyOperation);
         return editor.finish(new Delta(
                 encodedDelta,
-                Delta.readBlobIds(encodedDelta).stream().map(blobSource).toList()));
+                Delta.readBlobIds(encodedDelta).stream().map(blobId -> Blob.requireBlob(blobs, blobId)).toList()));
     }
 
     static MetadataState applyUncommitted(MetadataState base, List<? extends Change> changes) {
@@ -141,12 +141,11 @@ public final class MetadataEditor {
             case Operation.AllocateObjectIds allocate ->
                 state.nextObjectId = Math.addExact(state.nextObjectId, allocate.count());
             case Operation.BeginWrite begin ->
-                state.openWrites = state.openWrites.plus(state.nextWriteId++, begin.workerName());
+                state.openWrites = state.openWrites.plus(state.nextWriteId++, begin.coordinator());
             case Operation.CloseWrite close -> closeWrite(close.writeId());
             case Operation.PurgeRetired purge -> deletions.addAll(files.purgeRetired(purge.maxVersion()));
             case Operation.SetWitnesses set -> setWitnesses(set.workerNames());
-            case Operation.ConfirmWitnesses _ ->
-                state.witnesses = new WitnessSet(state.witnesses.names(), state.witnesses.sinceVersion(), List.of());
+            case Operation.ConfirmWitnesses confirm -> confirmWitnesses(confirm.sinceVersion());
             case Operation.BeginEpoch _ -> {
                 state.epoch++;
                 state.nextWriteId += EPOCH_ID_GAP;
@@ -185,7 +184,11 @@ public final class MetadataEditor {
         state.witnesses = new WitnessSet(workerNames, state.version, state.witnesses.names());
     }
 
-    private void setWorkerLifecycle(Change.SetWorkerLifecycle change) {
+    private void confirmWitnesses(long sinceVersion) {
+if (sinceVersion == state.witnesses.sinceVersion()) { state.witnesses = new WitnessSet(state.witnesses.names(), sinceVersion, List.of()); }
+}
+
+private void setWorkerLifecycle(Change.SetWorkerLifecycle change) {
         if (state.getWorkerLifecycle(change.workerName()) == WorkerLifecycle.REMOVED
                 && change.lifecycle() != WorkerLifecycle.REMOVED) {
             throw new NyalaException(

@@ -16,14 +16,17 @@ import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
 import io.nyala.metadata.proto.LogPosition;
+import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -59,7 +62,7 @@ public final class MetadataState implements MetadataSnapshot {
     TreePMap<Integer, ReplicaSet> replicaSets = TreePMap.empty();
     TreePMap<List<String>, Integer> replicaSetIdsByWorkers = TreePMap.empty(WORKER_LIST_ORDER);
     TreePMap<String, WorkerLifecycle> workerLifecycles = TreePMap.empty();
-    TreePMap<Long, String> openWrites = TreePMap.empty();
+    TreePMap<Long, NodeIdentity> openWrites = TreePMap.empty();
     TreePMap<Long, Retirement> retirements = TreePMap.empty();
     KeyLog commitIds = new KeyLog(List.of(), 128, 256);
     KeyLog labels = new KeyLog(List.of(), 1024, 1024);
@@ -144,8 +147,8 @@ public final class MetadataState implements MetadataSnapshot {
         return witnesses;
     }
 
-    /** Returns the coordinator's name for each open write id. */
-    public NavigableMap<Long, String> getOpenWrites() {
+    /** Returns the coordinator of each open write. */
+public NavigableMap<Long, NodeIdentity> getOpenWrites() {
         return openWrites;
     }
 
@@ -156,16 +159,22 @@ public final class MetadataState implements MetadataSnapshot {
 
     /** Returns the version above minVersion that applied commitId, or empty if there is none. */
     public OptionalLong findCommitVersion(long commitId, long minVersion) {
-        if (!commitIds.coversVersion(minVersion)) {
-            throw new NyalaException(
-                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                    "the commit was first sent at metadata version " + minVersion
-                            + ", which is too old to tell whether it was applied");
-        }
-        return commitIds.findVersion(commitId, minVersion);
-    }
+        return commitIds.findVersion(commitId, minVersion); }
 
-    /** Passes each blob that this state refers to; a blob may be passed more than once. */
+/** Whether findCommitVersion knows every commit above version. It knows at least the last 32,000. */
+public boolean remembersCommitsAfter(long version) { return commitIds.coversVersion(version); }
+
+/** @param workerNames sorted */
+public boolean hasReplicaSet(List<String> workerNames) { return replicaSetIdsByWorkers.containsKey(workerNames); }
+
+    /** Returns the distinct blobs of this state in a new, mutable map. */
+public Map<BlobId, Blob> indexBlobs() {
+List<Blob> blobs = new ArrayList<>();
+forEachBlob(blobs::add);
+return Blob.indexBlobs(blobs);
+}
+
+/** Passes each blob that this state refers to; a blob may be passed more than once. */
     public void forEachBlob(Consumer<Blob> action) {
         for (Relation relation : relations.values()) {
             if (relation instanceof TableState table) {

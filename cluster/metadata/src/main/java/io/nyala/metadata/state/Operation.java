@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.codec.Blob;
+import io.nyala.rpc.NodeIdentity;
 import java.util.List;
 import java.util.Map;
 
@@ -27,7 +28,7 @@ public sealed interface Operation extends Change {
     record AllocateObjectIds(int count) implements Operation {}
 
     /** Opens the write with the next id. */
-    record BeginWrite(String workerName) implements Operation {}
+record BeginWrite(NodeIdentity coordinator) implements Operation {}
 
     record CloseWrite(long writeId) implements Operation {}
 
@@ -36,8 +37,8 @@ public sealed interface Operation extends Change {
 
     record SetWitnesses(List<String> workerNames) implements Operation {}
 
-    /** Records that a majority of the previous witnesses has applied the last SetWitnesses. */
-    record ConfirmWitnesses() implements Operation {}
+    /** Records that a majority of the previous witnesses has applied the SetWitnesses of sinceVersion. */
+record ConfirmWitnesses(long sinceVersion) implements Operation {}
 
     /** Marks the history that a leader has verified against the witnesses, so that it outranks any fork of it. */
     record BeginEpoch() implements Operation {}

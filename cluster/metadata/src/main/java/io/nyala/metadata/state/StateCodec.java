@@ -17,8 +17,8 @@ import io.nyala.metadata.manifest.ManifestList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -66,10 +66,10 @@ public final class StateCodec {
         return readBlobIds(new BinaryReader(root));
     }
 
-    public static MetadataState decodeRoot(ByteString root, Function<BlobId, Blob> blobSource) {
+    public static MetadataState decodeRoot(ByteString root, Map<BlobId, Blob> blobs) {
         BinaryReader in = new BinaryReader(root);
         Iterator<BlobId> blobIds = readBlobIds(in).iterator();
-        Supplier<Blob> nextBlob = () -> blobSource.apply(blobIds.next());
+        Supplier<Blob> nextBlob = () -> Blob.requireBlob(blobs,blobIds.next());
         MetadataState state = new MetadataState();
         state.version = in.readLong();
         state.chainHash = in.readLong();
@@ -81,7 +81,7 @@ public final class StateCodec {
         state.grants = state.grants.plusAll(in.readMap(in::readInt, () -> in.readList(in::readGrant)));
         state.workerLifecycles =
                 state.workerLifecycles.plusAll(in.readMap(in::readString, () -> in.readEnum(WorkerLifecycle.class)));
-        state.openWrites = state.openWrites.plusAll(in.readMap(in::readLong, in::readString));
+        state.openWrites = state.openWrites.plusAll(in.readMap(in::readLong, in::readNodeIdentity));
         in.readList(() -> new Schema(in.readInt(), in.readString(), in.readInt()))
                 .forEach(state::putSchema);
         readReplicaSets(in, state);

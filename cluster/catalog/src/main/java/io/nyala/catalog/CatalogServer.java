@@ -1,0 +1,105 @@
+package io.nyala.catalog;
+
+import io.nyala.catalog.raft.RatisLog;
+import io.nyala.catalog.service.CatalogRuntime;
+import io.nyala.catalog.service.CatalogService;
+import io.nyala.catalog.state.CatalogStore;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.store.StateArchive;
+import io.nyala.rpc.RpcTransport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The entry class of the catalog service: one replica of a group of one or three. */
+public final class CatalogServer implements AutoCloseable {
+    private static final String SEED_FILE_NAME = "seed";
+
+    private final RpcTransport transport;
+    private final CatalogStore store = new CatalogStore();
+    private final ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform().name("catalog-", 0).daemon().factory());
+    private final RatisLog log;
+    private final CatalogService service;
+
+    private CatalogServer(CatalogConfig config, RpcTransport transport) throws IOException {
+        this.transport = transport;
+        Path seedFile = config.dataDirectory().resolve(SEED_FILE_NAME);
+        MetadataState seed = Files.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
+        log = new RatisLog(config, transport, store, executor);
+        service = new CatalogService(config, new CatalogRuntime(transport, store, log, executor, seed, FenceRule.ALL));
+    }
+
+    /**
+     * Prepares the directory of a replica of a new cluster, with a superuser and the schema public. It does nothing if
+     * the directory is already in use. Without this call an empty replica waits for the others or for the workers.
+     */
+    public static void bootstrapStorage(Path dataDirectory, String administratorName, String scramVerifier) throws IOException {
+        if (!isInUse(dataDirectory)) {
+            MetadataEditor editor = new MetadataEditor(MetadataState.INITIAL);
+            MetadataState.createBootstrapChanges(administratorName, scramVerifier).forEach(editor::applyChange);
+            writeSeed(dataDirectory, editor.finish().state());
+        }
+    }
+
+    /** Prepares an empty directory from a backup. Workers that have later metadata still take precedence over it. */
+    public static long restoreStorage(Path dataDirectory, Path backupFile) throws IOException {
+        if (isInUse(dataDirectory)) {
+            throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot restore into " + dataDirectory + ", which already holds a catalog");
+        }
+        MetadataState state = StateArchive.readArchive(backupFile);
+        writeSeed(dataDirectory, state);
+        return state.getVersion();
+    }
+
+    /** Returns once the local log is loaded. The replica serves when it has been elected and verified. */
+    public static CatalogServer start(CatalogConfig config, RpcTransport transport) throws IOException {
+        if (!config.replicaAddresses().contains(transport.getLocalAddress())) {
+            throw new NyalaException(SqlState.CONFIG_FILE_ERROR, "this node's address " + transport.getLocalAddress() + " is not among the catalog replicas " + config.replicaAddresses());
+        }
+        Files.createDirectories(config.dataDirectory());
+        CatalogServer server = new CatalogServer(config, transport);
+        server.log.start(server.service);
+        return server;
+    }
+
+    public boolean isLeader() {
+        return log.getLeaderTerm() != 0;
+    }
+
+    /** Whether this replica is the leader and has verified its log. */
+    public boolean isServing() {
+        return service.isServing();
+    }
+
+    /** Returns the metadata version that this replica has applied. */
+    public long getVersion() {
+        return store.getState().getVersion();
+    }
+
+    public long getReceivedBytes() {
+        return MetadataMessages.getReceivedBytes(transport);
+    }
+
+    @Override
+    public void close() throws IOException {
+        service.close();
+        log.close();
+        executor.shutdown();
+    }
+
+    private static boolean isInUse(Path dataDirectory) {
+        return Files.exists(dataDirectory.resolve(SEED_FILE_NAME)) || Files.exists(dataDirectory.resolve("raft"));
+    }
+
+    private static void writeSeed(Path dataDirectory, MetadataState state) throws IOException {
+        Files.createDirectories(dataDirectory);
+        StateArchive.writeArchive(dataDirectory.resolve(SEED_FILE_NAME), state);
+    }
+}

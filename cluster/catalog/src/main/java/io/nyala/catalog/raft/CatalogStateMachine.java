@@ -1,0 +1,152 @@
+package io.nyala.catalog.raft;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.nyala.catalog.state.CatalogImage;
+import io.nyala.catalog.state.CatalogStore;
+import io.nyala.metadata.proto.CommitResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adapts a CatalogStore to Ratis. Snapshots are written in the background, so that they delay no commit. */
+final class CatalogStateMachine extends BaseStateMachine {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStateMachine.class);
+    /** Bulk commits fill the log and the heap long before they reach the entry count. */
+    private static final long SNAPSHOT_LOG_BYTES = 64 << 20;
+
+    private final CatalogStore store;
+    private final int snapshotEntryCount;
+    private final Executor backgroundExecutor;
+    private final Runnable leadershipListener;
+private final Runnable snapshotListener;
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private volatile CompletableFuture<Void> runningSnapshot = CompletableFuture.completedFuture(null);
+    private long unsavedEntryCount;
+    private long unsavedBytes;
+
+    CatalogStateMachine(CatalogStore store, int snapshotEntryCount, Executor backgroundExecutor, Runnable leadershipListener, Runnable snapshotListener) {
+this.snapshotListener = snapshotListener;
+        this.store = store;
+        this.snapshotEntryCount = snapshotEntryCount;
+        this.backgroundExecutor = backgroundExecutor;
+        this.leadershipListener = leadershipListener;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        reinitialize();
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle().startAndTransition(() -> {
+            SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+            store.resetTo(snapshot == null ? CatalogImage.EMPTY : CatalogImage.readImage(snapshot.getFile().getPath()));
+            if (snapshot != null) {
+                setLastAppliedTermIndex(snapshot.getTermIndex());
+            }
+        }, IOException.class);
+    }
+
+    /** Ratis replaces the snapshot directory after this call. */
+    @Override
+    public void pause() {
+        runningSnapshot.join();
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        CommitResponse response;
+        try {
+            response = store.applyEntry(CatalogEntry.parseFrom(data.asReadOnlyByteBuffer()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        unsavedEntryCount++;
+        unsavedBytes += data.size();
+        if ((unsavedEntryCount >= snapshotEntryCount || unsavedBytes >= SNAPSHOT_LOG_BYTES) && runningSnapshot.isDone()) {
+            startSnapshot(TermIndex.valueOf(entry));
+        }
+        return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(response.toByteArray())));
+    }
+
+    @Override
+    public CompletableFuture<Message> query(Message request) {
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /** Reports the last finished snapshot, up to which Ratis then purges the log. */
+    @Override
+    public long takeSnapshot() {
+        SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+        return snapshot == null || snapshot.getIndex() > getLastAppliedTermIndex().getIndex() ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        leadershipListener.run();
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        leadershipListener.run();
+    }
+
+    @Override
+    public void close() {
+        runningSnapshot.join();
+    }
+
+    private void startSnapshot(TermIndex position) {
+        CatalogImage image = store.findImage();
+        if (image == null) {
+            return;
+        }
+        unsavedEntryCount = 0;
+        unsavedBytes = 0;
+        Path file = storage.getSnapshotFile(position.getTerm(), position.getIndex()).toPath();
+        runningSnapshot = CompletableFuture.runAsync(() -> {
+            try {
+                image.writeImage(file);
+                storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())), position));
+                snapshotListener.run();
+            } catch (IOException | RuntimeException e) {
+                LOGGER.error("Cannot write the catalog snapshot {}, so the log is not compacted", file, e);
+            }
+        }, backgroundExecutor);
+    }
+}

@@ -1,0 +1,144 @@
+package io.nyala.catalog.raft;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.nyala.common.NyalaException;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.RpcTransport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Sends Ratis's requests over the cluster's transport. The replicas therefore need no second port, have the same
+ * authentication and encryption as all other peers, and pass every vote through the VotingBarrier.
+ */
+final class RaftLink implements RaftServerRpc, ServerFactory {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ERROR_BACKOFF = Duration.ofMillis(100);
+    private static final int MAX_CONTROL_LANE_BYTES = 64 << 10;
+
+    private final RpcTransport transport;
+    private final Map<RaftPeerId, NodeAddress> addresses;
+    private final VotingBarrier barrier;
+    private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+
+    RaftLink(RpcTransport transport, Map<RaftPeerId, NodeAddress> addresses, VotingBarrier barrier) {
+        this.transport = transport;
+        this.addresses = addresses;
+        this.barrier = barrier;
+    }
+
+    static void checkMayVote(VotingBarrier barrier, RequestVoteRequestProto request) throws IOException {
+        TermIndex lastEntry = request.hasCandidateLastEntry() ? TermIndex.valueOf(request.getCandidateLastEntry()) : TermIndex.INITIAL_VALUE;
+        if (!barrier.mayVote(request.getPreVote(), request.getCandidateTerm(), lastEntry)) {
+            throw new IOException("this replica has restarted and may not vote for log " + lastEntry + " in term " + request.getCandidateTerm());
+        }
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        checkMayVote(barrier, request);
+        return RequestVoteReplyProto.parseFrom(sendRequest(RaftMessages.REQUEST_VOTE, request.getServerRequest(), request));
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(sendRequest(RaftMessages.APPEND_ENTRIES, request.getServerRequest(), request));
+        FollowerInfo follower = followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        // Ratis never resends below a follower's match index, which an older disk invalidates. This call resets it.
+        if (follower != null && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY && reply.getNextIndex() <= follower.getMatchIndex()) {
+            follower.setSnapshotIndex(-1);
+        }
+        return reply;
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(sendRequest(RaftMessages.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) throws IOException {
+        throw new IOException("the catalog does not transfer leadership");
+    }
+
+    /** Ratis calls this on the appender's thread before it retries. */
+    @Override
+    public void handleException(RaftPeerId serverId, Exception error, boolean reconnect) {
+        LockSupport.parkNanos(ERROR_BACKOFF.toNanos());
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        followers.put(follower.getId(), follower);
+        return LogAppender.newLogAppenderDefault(server, state, follower);
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new TransportRpcType();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return InetSocketAddress.createUnresolved(transport.getLocalAddress().host(), transport.getLocalAddress().port());
+    }
+
+    /** The peers are fixed. */
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+    /** The transport belongs to the process. */
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+
+    private byte[] sendRequest(int messageType, RaftRpcRequestProto header, MessageLite request) throws IOException {
+        NodeAddress address = Objects.requireNonNull(addresses.get(RaftPeerId.valueOf(header.getReplyId())));
+        Lane lane = request.getSerializedSize() > MAX_CONTROL_LANE_BYTES ? Lane.BULK : Lane.CONTROL;
+        try {
+            return transport.getConnection(address, lane).request(messageType, Unpooled.wrappedBuffer(request.toByteArray()), ByteBufUtil::getBytes, REQUEST_TIMEOUT).get();
+        } catch (ExecutionException e) {
+            throw new IOException(NyalaException.from(e).getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for " + address);
+        }
+    }
+}

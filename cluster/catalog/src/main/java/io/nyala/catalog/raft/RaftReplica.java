@@ -1,0 +1,192 @@
+package io.nyala.catalog.raft;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.RpcTransport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** One life of a Ratis server on one directory, behind its VotingBarrier. Thread-safe. */
+final class RaftReplica implements Closeable {
+    private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(UUID.nameUUIDFromBytes("nyala-catalog".getBytes(StandardCharsets.UTF_8)));
+    private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
+
+    private final VotingBarrier barrier;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong lastCallId = new AtomicLong();
+
+    /** The log holds a committed entry that the current leader's log contradicts. */
+    static final class DivergedLogException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        DivergedLogException(String message) {
+            super(message);
+        }
+    }
+
+    /** Ratis formats a missing directory. That is safe, since the barrier treats an empty disk as a very old one. */
+    RaftReplica(Path directory, List<NodeAddress> replicaAddresses, RpcTransport transport, CatalogStateMachine stateMachine) throws IOException {
+        Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
+        replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
+        barrier = new VotingBarrier(addresses.size());
+        Parameters parameters = new Parameters();
+        parameters.put(TransportRpcType.FACTORY_PARAMETER, new RaftLink(transport, addresses, barrier), ServerFactory.class);
+        server = RaftServer.newBuilder()
+                .setServerId(getPeerId(replicaAddresses.indexOf(transport.getLocalAddress())))
+                .setGroup(RaftGroup.valueOf(GROUP_ID, addresses.keySet().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList()))
+                .setProperties(RaftSettings.createProperties(directory, addresses.size()))
+                .setParameters(parameters)
+                .setStateMachine(stateMachine)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        server.start();
+        division = server.getDivision(GROUP_ID);
+    }
+
+    VotingBarrier getBarrier() {
+        return barrier;
+    }
+
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    long getLeaderTerm() {
+        DivisionInfo info = division.getInfo();
+        return info.isAlive() && info.isLeader() && info.isLeaderReady() ? info.getCurrentTerm() : 0;
+    }
+
+    TermIndex getLastEntry() {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        return lastEntry != null ? lastEntry : snapshot != null ? snapshot.getTermIndex() : TermIndex.INITIAL_VALUE;
+    }
+
+    ReplicaStatus getStatus() {
+        TermIndex lastEntry = getLastEntry();
+        return ReplicaStatus.newBuilder()
+                .setTerm(division.getInfo().getCurrentTerm())
+                .setLastEntryTerm(lastEntry.getTerm())
+                .setLastEntryIndex(lastEntry.getIndex())
+                .setTrusted(barrier.isTrusted())
+                .build();
+    }
+
+    /** Returns the state machine's reply. */
+    CompletableFuture<ByteBuffer> submitRequest(RaftClientRequest.Type type, byte[] content) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(lastCallId.incrementAndGet())
+                .setType(type)
+                .setMessage(Message.valueOf(ByteString.copyFrom(content)))
+                .build();
+        try {
+            return server.submitClientRequestAsync(request).thenApply(RaftReplica::readContent);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Lets Ratis ask for the state machine's latest snapshot, and purge the log up to it. */
+    void compactLog() {
+        try {
+            server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), SNAPSHOT_REQUEST_TIMEOUT_MILLIS));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Answers a request of another replica. Blocks until appended entries are on the disk. */
+    MessageLite handleRequest(int messageType, byte[] payload) throws IOException {
+        if (messageType == RaftMessages.REQUEST_VOTE) {
+            RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(payload);
+            RaftLink.checkMayVote(barrier, request);
+            return server.requestVote(request);
+        } else if (messageType == RaftMessages.APPEND_ENTRIES) {
+            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
+            checkMayFollow(request.getLeaderTerm());
+            checkNotDiverged(request);
+            return server.appendEntries(request);
+        }
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
+        checkMayFollow(request.getLeaderTerm());
+        return server.installSnapshot(request);
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+
+    private void checkMayFollow(long leaderTerm) throws IOException {
+        if (!barrier.mayFollow(leaderTerm)) {
+            throw new IOException("this replica has restarted and may not follow the leader of term " + leaderTerm + " yet");
+        }
+    }
+
+    private void checkNotDiverged(AppendEntriesRequestProto request) throws DivergedLogException {
+        if (request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
+            return;
+        }
+        long committedIndex = division.getRaftLog().getLastCommittedIndex();
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        List<TermIndex> leaderEntries = new ArrayList<>(request.getEntriesList().stream().map(TermIndex::valueOf).toList());
+        if (request.hasPreviousLog()) {
+            leaderEntries.add(TermIndex.valueOf(request.getPreviousLog()));
+        }
+        for (TermIndex leaderEntry : leaderEntries) {
+            TermIndex ownEntry = snapshot != null && snapshot.getIndex() == leaderEntry.getIndex() ? snapshot.getTermIndex() : division.getRaftLog().getTermIndex(leaderEntry.getIndex());
+            if (leaderEntry.getIndex() <= committedIndex && ownEntry != null && !ownEntry.equals(leaderEntry)) {
+                throw new DivergedLogException("committed entry " + ownEntry + " differs from the leader's entry " + leaderEntry);
+            }
+        }
+    }
+
+    private static ByteBuffer readContent(RaftClientReply reply) {
+        if (!reply.isSuccess()) {
+            throw new NyalaException(SqlState.CONNECTION_FAILURE, "the catalog replica has lost its leadership or is overloaded", reply.getException());
+        }
+        return reply.getMessage().getContent().asReadOnlyByteBuffer();
+    }
+
+    private static RaftPeerId getPeerId(int replicaIndex) {
+        return RaftPeerId.valueOf("replica-" + replicaIndex);
+    }
+}

@@ -1,0 +1,193 @@
+package io.nyala.catalog.raft;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.nyala.catalog.CatalogConfig;
+import io.nyala.catalog.service.CatalogService;
+import io.nyala.catalog.service.ReplicatedLog;
+import io.nyala.catalog.state.CatalogStore;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.rpc.InboundMessage;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.Payloads;
+import io.nyala.rpc.RpcTransport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The catalog's log on Apache Ratis. A supervisor thread compares logs with the other replicas for the VotingBarrier,
+ * restarts a server that a disk error has closed, and sets aside a log that has diverged from the leader's.
+ */
+public final class RatisLog implements ReplicatedLog, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration UNTRUSTED_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration TRUSTED_POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+    /** How long replicas that start together wait for the last one, which spares them the recovery from workers. */
+    private static final Duration FULL_COMPARISON_WAIT = Duration.ofSeconds(2);
+
+    private final CatalogConfig config;
+    private final RpcTransport transport;
+    private final CatalogStore store;
+    private final ExecutorService executor;
+    private final Path directory;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private volatile @Nullable RaftReplica replica;
+    private volatile boolean diverged;
+    private @Nullable Future<?> supervisor;
+
+    public RatisLog(CatalogConfig config, RpcTransport transport, CatalogStore store, ExecutorService executor) {
+        this.config = config;
+        this.transport = transport;
+        this.store = store;
+        this.executor = executor;
+        this.directory = config.dataDirectory().resolve("raft");
+    }
+
+    public void start(CatalogService service) throws IOException {
+        startReplica(service);
+        transport.registerHandler(RaftMessages.READ_STATUS, message -> message.respondWhenComplete(CompletableFuture.supplyAsync(() -> getReplica().getStatus(), executor)));
+        for (int messageType : List.of(RaftMessages.REQUEST_VOTE, RaftMessages.APPEND_ENTRIES, RaftMessages.INSTALL_SNAPSHOT)) {
+            transport.registerHandler(messageType, message -> {
+                byte[] payload = ByteBufUtil.getBytes(message.getPayload());
+                executor.execute(() -> handleRequest(messageType, message, payload));
+            });
+        }
+        supervisor = executor.submit(() -> {
+            superviseReplica(service);
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry) {
+        return CompletableFuture.supplyAsync(() -> getReplica().submitRequest(RaftClientRequest.writeRequestType(), entry.toByteArray()), executor)
+                .thenCompose(Function.identity())
+                .thenApply(content -> Payloads.parse(CommitResponse.parser(), Unpooled.wrappedBuffer(content)));
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitLinearizableRead() {
+        return CompletableFuture.supplyAsync(() -> getReplica().submitRequest(RaftClientRequest.readRequestType(), new byte[0]), executor)
+                .thenCompose(Function.identity())
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public long getLeaderTerm() {
+        RaftReplica current = replica;
+        return current == null ? 0 : current.getLeaderTerm();
+    }
+
+    @Override
+    public boolean isTrusted() {
+        RaftReplica current = replica;
+        return current != null && current.getBarrier().isMajorityTrusted();
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed.countDown();
+        if (supervisor != null) {
+            Futures.awaitResult(supervisor);
+        }
+        stopReplica();
+    }
+
+    private RaftReplica getReplica() {
+        RaftReplica current = replica;
+        if (current == null) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this catalog replica is restarting its log");
+        }
+        return current;
+    }
+
+    private void handleRequest(int messageType, InboundMessage message, byte[] payload) {
+        try {
+            message.respond(Unpooled.wrappedBuffer(getReplica().handleRequest(messageType, payload).toByteArray()));
+        } catch (IOException | RuntimeException e) {
+            if (e instanceof RaftReplica.DivergedLogException) {
+                LOG.error("Discarding this replica's log: {}", e.getMessage());
+                diverged = true;
+            }
+            message.respondWithError(new NyalaException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(e.getMessage())));
+        }
+    }
+
+    private void startReplica(CatalogService service) throws IOException {
+        CatalogStateMachine stateMachine = new CatalogStateMachine(store, config.snapshotEntryCount(), executor, service::checkLeadership, () -> getReplica().compactLog());
+        replica = new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine);
+    }
+
+    private void stopReplica() throws IOException {
+        RaftReplica stopped = replica;
+        replica = null;
+        if (stopped != null) {
+            stopped.close();
+        }
+    }
+
+    private void superviseReplica(CatalogService service) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        Duration delay = Duration.ZERO;
+        while (!closed.await(delay.toNanos(), TimeUnit.NANOSECONDS)) {
+            RaftReplica current = replica;
+            try {
+                if (current == null || diverged || !current.isAlive()) {
+                    restartReplica(service);
+                    continue;
+                }
+                if (config.replicaAddresses().size() > 1) {
+                    boolean acceptsMajority = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos() && (config.forceRecovery() || service.isWitnessQuorumConnected());
+                    List<ReplicaStatus> statuses = readPeerStatuses();
+                    current.getBarrier().recordStatuses(current.getLastEntry(), statuses, acceptsMajority);
+                }
+                delay = current.getBarrier().isOpen() ? TRUSTED_POLL_INTERVAL : UNTRUSTED_POLL_INTERVAL;
+            } catch (IOException | RuntimeException e) {
+                LOG.error("The catalog log in {} has failed: {}", directory, e.toString());
+                delay = RESTART_DELAY;
+            }
+        }
+    }
+
+    private void restartReplica(CatalogService service) throws IOException {
+        stopReplica();
+        if (diverged) {
+            Path divergedDirectory = config.dataDirectory().resolve("raft-diverged");
+            FileUtils.deleteFully(divergedDirectory);
+            Files.move(directory, divergedDirectory);
+            diverged = false;
+        }
+        startReplica(service);
+    }
+
+    private List<ReplicaStatus> readPeerStatuses() {
+        List<CompletableFuture<Optional<ReplicaStatus>>> replies = config.replicaAddresses().stream()
+                .filter(address -> !address.equals(transport.getLocalAddress()))
+                .map(address -> transport.getConnection(address, Lane.CONTROL)
+                        .request(RaftMessages.READ_STATUS, Unpooled.EMPTY_BUFFER, payload -> Optional.of(Payloads.parse(ReplicaStatus.parser(), payload)), STATUS_TIMEOUT)
+                        .exceptionally(_ -> Optional.empty()))
+                .toList();
+        return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+    }
+}

@@ -1,0 +1,61 @@
+package io.nyala.catalog.service;
+
+import io.nyala.catalog.CatalogConfig;
+import io.nyala.common.MonotonicClock;
+import io.nyala.metadata.state.MetadataState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+
+/**
+ * Finds the retired files whose grace period has passed and the writes that will never commit. It measures time on the
+ * leader's monotonic clock from when it first sees each, so a failover or a clock step can only delay a deletion.
+ */
+final class ExpiryTracker {
+    private final CatalogConfig config;
+    private final MonotonicClock clock;
+    private final Deque<Sample> retirementSamples = new ArrayDeque<>();
+    private final Map<Long, Long> firstSeenNanosByWriteId = new HashMap<>();
+
+    private record Sample(long nanos, long version) {}
+
+    ExpiryTracker(CatalogConfig config, MonotonicClock clock) {
+        this.config = config;
+        this.clock = clock;
+    }
+
+    /** Returns the highest version whose retired files may be deleted now, or empty if there is none. */
+    OptionalLong findPurgeVersion(MetadataState state) {
+        NavigableMap<Long, ?> retirements = state.getRetirements();
+        if (retirements.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        retirementSamples.removeIf(sample -> sample.version() < retirements.firstKey());
+        if (retirementSamples.isEmpty() || retirementSamples.getLast().version() < retirements.lastKey()) {
+            retirementSamples.add(new Sample(clock.getNanos(), retirements.lastKey()));
+        }
+        return retirementSamples.stream()
+                .takeWhile(sample -> clock.getNanos() - sample.nanos() >= config.deletionGracePeriod().toNanos())
+                .mapToLong(Sample::version)
+                .max();
+    }
+
+    /** Returns the open writes that have timed out, or whose coordinator has restarted since it began them. */
+    List<Long> findAbandonedWrites(MetadataState state, WorkerRegistry workers) {
+        firstSeenNanosByWriteId.keySet().retainAll(state.getOpenWrites().keySet());
+        List<Long> writeIds = new ArrayList<>();
+        state.getOpenWrites().forEach((writeId, coordinator) -> {
+            long ageNanos = clock.getNanos() - firstSeenNanosByWriteId.computeIfAbsent(writeId, _ -> clock.getNanos());
+            WorkerRegistry.Worker worker = workers.findWorker(coordinator.name());
+            if (ageNanos >= config.writeTimeout().toNanos() || (worker != null && worker.report().getStartIncarnation() > coordinator.incarnation())) {
+                writeIds.add(writeId);
+            }
+        });
+        return writeIds;
+    }
+}

@@ -1,0 +1,139 @@
+package io.nyala.catalog.service;
+
+import io.nyala.catalog.CatalogConfig;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.proto.CommitRequest;
+import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.protocol.BlobServer;
+import io.nyala.metadata.state.ChangeReader;
+import io.nyala.metadata.state.ChangeWriter;
+import io.nyala.metadata.state.Delta;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.Operation;
+import io.nyala.metadata.state.WitnessSet;
+import io.nyala.rpc.Scheduler;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A verified leader during one term: it takes commits and reads, replaces witnesses, and writes deletion records.
+ * Confined to the scheduler.
+ */
+final class ServingLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(ServingLeader.class);
+    private static final int EXPIRY_TICK_COUNT = 10;
+
+    private final CatalogRuntime runtime;
+    private final WorkerRegistry workers;
+    private final Scheduler scheduler;
+    private final SyncTracker syncTracker;
+    private final ExpiryTracker expiryTracker;
+    private final BulkStager stager;
+    private CompletableFuture<?> runningWitnessChange = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> runningExpiry = CompletableFuture.completedFuture(null);
+    private boolean stopped;
+
+    ServingLeader(CatalogConfig config, CatalogRuntime runtime, WorkerRegistry workers, BlobServer blobServer) {
+        this.runtime = runtime;
+        this.workers = workers;
+        this.scheduler = runtime.transport().getScheduler();
+        this.syncTracker = new SyncTracker(runtime.store(), workers, runtime.rules());
+        this.expiryTracker = new ExpiryTracker(config, scheduler);
+        this.stager = new BulkStager(runtime, workers, blobServer);
+    }
+
+    static CommitResponse createRefusal(String reason) {
+        return CommitResponse.newBuilder().setOutcome(CommitResponse.Outcome.OUTCOME_REFUSED).setMessage(reason).build();
+    }
+
+    CompletableFuture<CommitResponse> commit(CommitRequest request) {
+        MetadataState state = runtime.store().getState();
+        if (request.getSync() && !syncTracker.isMajorityResponsive(state) && !removesWorkers(request)) {
+            return CompletableFuture.completedFuture(createRefusal("the catalog cannot reach a majority of the witnesses " + state.getWitnessNames() + ", which sync_mode requires"));
+        }
+        return stager.stageRequest(request)
+                .thenCompose(_ -> runtime.log().appendCommit(request))
+                .thenComposeAsync(response -> {
+                    boolean needsWitnesses = request.getSync() && response.getOutcome() != CommitResponse.Outcome.OUTCOME_REJECTED;
+                    return needsWitnesses ? waitUntilVisible(request, response.getVersion()).thenApply(_ -> response) : CompletableFuture.completedFuture(response);
+                }, scheduler);
+    }
+
+    /** @param workerChanged whether the report is the first of its process, or the first since it caught up */
+    void handleReport(boolean workerChanged) {
+        syncTracker.releaseWaiters();
+        if (workerChanged || !runtime.store().getState().getWitnesses().previousNames().isEmpty()) {
+            updateWitnesses();
+        }
+    }
+
+    void handleTick() {
+        syncTracker.releaseWaiters();
+        updateWitnesses();
+        if (workers.getTicksSinceReset() % EXPIRY_TICK_COUNT == 0 && runningExpiry.isDone()) {
+            MetadataState state = runtime.store().getState();
+            OptionalLong purgeVersion = expiryTracker.findPurgeVersion(state);
+            List<Long> writeIds = expiryTracker.findAbandonedWrites(state, workers);
+            if (purgeVersion.isPresent()) {
+                runningExpiry = runtime.log().appendOperations(List.of(new Operation.PurgeRetired(purgeVersion.getAsLong())));
+            }
+            if (!writeIds.isEmpty()) {
+                runningExpiry = runtime.log().appendCommit(CommitRequest.newBuilder().setChanges(ChangeWriter.encodeChanges(List.of())).addAllWriteIds(writeIds).build());
+            }
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        syncTracker.failWaiters(createStoppedError());
+    }
+
+    private CompletableFuture<Void> waitUntilVisible(CommitRequest request, long version) {
+        if (stopped) {
+            return CompletableFuture.failedFuture(createStoppedError());
+        }
+        // Removals must be able to succeed one after another until they restore a majority.
+        boolean awaitsFurtherRemovals = !syncTracker.isMajorityResponsive(runtime.store().getState()) && removesWorkers(request);
+        return awaitsFurtherRemovals ? CompletableFuture.completedFuture(null) : syncTracker.waitUntilVisible(version);
+    }
+
+    private void updateWitnesses() {
+        if (stopped || !runningWitnessChange.isDone()) {
+            return;
+        }
+        MetadataState state = runtime.store().getState();
+        WitnessSet witnesses = state.getWitnesses();
+        if (!witnesses.previousNames().isEmpty()) {
+            if (syncTracker.isChangeApplied(state)) {
+                changeWitnesses(new Operation.ConfirmWitnesses(witnesses.sinceVersion()));
+            }
+            return;
+        }
+        List<String> names = WitnessPlanner.chooseWitnesses(state, workers);
+        if (!names.equals(witnesses.names()) && (syncTracker.isMajorityResponsive(state) || !runtime.rules().contains(FenceRule.OLD_SET_CONFIRMS_CHANGE))) {
+            LOG.info("Changing the witnesses from {} to {}", witnesses.names(), names);
+            changeWitnesses(new Operation.SetWitnesses(names));
+        }
+    }
+
+    private void changeWitnesses(Operation operation) {
+        runningWitnessChange = runtime.log().appendOperations(List.of(operation));
+        runningWitnessChange.thenRunAsync(this::updateWitnesses, scheduler);
+    }
+
+    private static boolean removesWorkers(CommitRequest request) {
+        return request.getChanges().size() <= Delta.MAX_INLINE_MANIFEST_BYTES
+                && request.getWriteIdsCount() == 0
+                && ChangeReader.decodeChanges(request.getChanges()).stream().allMatch(Change.SetWorkerLifecycle.class::isInstance);
+    }
+
+    private static NyalaException createStoppedError() {
+        return new NyalaException(SqlState.CONNECTION_FAILURE, "the catalog replica stopped serving before the witnesses had applied the commit");
+    }
+}

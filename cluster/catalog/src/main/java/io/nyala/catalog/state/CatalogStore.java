@@ -1,0 +1,131 @@
+package io.nyala.catalog.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.proto.CommitRequest;
+import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.state.Delta;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.StateCodec;
+import io.nyala.topic.TopicLog;
+import io.nyala.topic.TopicSnapshot;
+import io.nyala.topic.TopicSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state machine of the catalog, without consensus or I/O: it applies committed entries, and is the source
+ * of the metadata topic. One thread applies; the other methods are thread-safe.
+ */
+public final class CatalogStore implements TopicSource {
+    public static final int ENTRY_FORMAT_VERSION = 1;
+
+    private static final long RETAINED_LOG_BYTES = 32 << 20;
+
+    private final TopicLog log = new TopicLog(0, RETAINED_LOG_BYTES);
+    private final Map<BlobId, Blob> adoptedBlobs = new HashMap<>();
+    private volatile CatalogImage image = CatalogImage.EMPTY;
+    private volatile Consumer<List<Blob>> versionListener = _ -> {};
+
+    /** Returns the files that change adds. */
+    public static List<NewFile> listNewFiles(Change change) {
+        return switch (change) {
+            case Change.AddFiles add -> add.files();
+            case Change.OverwritePartitions overwrite -> overwrite.files();
+            case Change.ReplaceFiles replace -> replace.addedFiles();
+            default -> List.of();
+        };
+    }
+
+    /** listener is called on the applying thread after each new version, with the external manifests of its delta. */
+    public void setVersionListener(Consumer<List<Blob>> listener) {
+        versionListener = listener;
+    }
+
+    public MetadataState getState() {
+        return image.state;
+    }
+
+    /** Returns null in the middle of an adoption, whose blobs an image would lack. Call on the applying thread. */
+    public @Nullable CatalogImage findImage() {
+        return adoptedBlobs.isEmpty() ? image : null;
+    }
+
+    public void resetTo(CatalogImage newImage) {
+        adoptedBlobs.clear();
+        synchronized (this) {
+            image = newImage;
+            log.resetTo(newImage.state.getVersion());
+        }
+        versionListener.accept(List.of());
+    }
+
+    public CommitResponse applyEntry(CatalogEntry entry) throws InvalidProtocolBufferException {
+        if (entry.getFormatVersion() != ENTRY_FORMAT_VERSION) {
+            throw new InvalidProtocolBufferException("a catalog log entry has format version " + entry.getFormatVersion() + ", but this release reads version " + ENTRY_FORMAT_VERSION);
+        }
+        if (entry.hasAdoption()) {
+            applyAdoptionStep(entry.getAdoption());
+            return CommitResponse.getDefaultInstance();
+        }
+        CommitProcessor.Outcome outcome = new CommitProcessor(image.state, image.sketches, CommitRequest.parseFrom(entry.getCommit())).processCommit();
+        MetadataEditor.Result version = outcome.version();
+        if (version != null) {
+            adoptedBlobs.clear();
+            synchronized (this) {
+                image = new CatalogImage(version.state(), outcome.sketches());
+                log.appendDelta(version.delta().bytes());
+            }
+            versionListener.accept(version.delta().externalBlobs());
+        }
+        return outcome.response();
+    }
+
+    /** Returns the chain hash of this history at version, if the retained log reaches that far. */
+    public synchronized OptionalLong findChainHash(long version) {
+        return version == image.state.getVersion()
+                ? OptionalLong.of(image.state.getChainHash())
+                : log.readDeltasAfter(version, 1).stream().mapToLong(Delta::readPreviousHash).findFirst();
+    }
+
+    @Override
+    public long getEpoch() {
+        return 0;
+    }
+
+    @Override
+    public long getLastVersion() {
+        return log.getLastVersion();
+    }
+
+    @Override
+    public List<ByteString> readDeltasAfter(long version, int maxBytes) {
+        return log.readDeltasAfter(version, maxBytes);
+    }
+
+    @Override
+    public TopicSnapshot getSnapshot() {
+        return new TopicSnapshot(getState().getVersion(), ByteString.EMPTY);
+    }
+
+    private void applyAdoptionStep(AdoptionStep step) {
+        if (step.getBaseChainHash() != image.state.getChainHash()) {
+            return;
+        }
+        adoptedBlobs.putAll(Blob.indexBlobs(step.getBlobsList().stream().map(Blob::new).toList()));
+        if (!step.getRoot().isEmpty()) {
+            adoptedBlobs.putAll(image.state.indexBlobs());
+            MetadataState state = StateCodec.decodeRoot(step.getRoot(), adoptedBlobs);
+            resetTo(new CatalogImage(state, image.sketches.retainTables(state)));
+        }
+    }
+}

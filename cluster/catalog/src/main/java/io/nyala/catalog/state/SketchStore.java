@@ -1,0 +1,121 @@
+package io.nyala.catalog.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnSketch;
+import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.FileCodec;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.StatisticsCollector;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.Operation;
+import io.nyala.vector.DataType;
+import io.nyala.vector.VectorBuilder;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * The merged column sketches of every table. Only the catalog has them. Workers receive a column's summary when it has
+ * changed materially, so that most deltas carry no statistics. Immutable.
+ */
+record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
+    static final SketchStore EMPTY = new SketchStore(TreePMap.empty());
+
+    private static final double MATERIAL_RATIO = 0.2;
+    private static final double MATERIAL_NULL_FRACTION = 0.05;
+    private static final int MAX_BOUND_LENGTH = 16;
+
+    /** Accounts for change, which editor has just applied, and adds any new summary to editor. */
+    SketchStore recordChange(Change change, MetadataEditor editor) {
+        return switch (change) {
+            case Change.AddFiles add -> recordFiles(add.tableId(), add.files(), add.statistics(), editor);
+            case Change.OverwritePartitions overwrite -> recordFiles(overwrite.tableId(), overwrite.files(), overwrite.statistics(), editor);
+            case Change.DropRelation drop -> new SketchStore(sketchesByTableId.minus(drop.relationId()));
+            case Change.DropSchema _ -> retainTables(editor.getState());
+            default -> this;
+        };
+    }
+
+    SketchStore retainTables(MetadataState state) {
+        return new SketchStore(sketchesByTableId.minusAll(sketchesByTableId.keySet().stream().filter(tableId -> state.findTable(tableId).isEmpty()).toList()));
+    }
+
+    private SketchStore recordFiles(int tableId, List<NewFile> files, WriteStatistics written, MetadataEditor editor) {
+        TableMetadata table = editor.getState().findTable(tableId).orElseThrow();
+        Blob stored = sketchesByTableId.get(tableId);
+        boolean replacesAllFiles = table.getStatistics().fileCount() == files.size();
+        WriteStatistics earlier = stored == null || replacesAllFiles ? WriteStatistics.EMPTY : FileCodec.decodeStatistics(stored.getBytes());
+        Map<Integer, ColumnSketch> added = new HashMap<>(written.sketchesByColumnId());
+        added.putAll(sketchPartitionKey(table.getPartitionKey(), files));
+        Map<Integer, ColumnSketch> merged = new HashMap<>();
+        Map<Integer, ColumnStatistics> changedSummaries = new HashMap<>();
+        for (Column column : table.getColumns()) {
+            Stream.of(earlier.sketchesByColumnId().get(column.id()), added.get(column.id()))
+                    .filter(Objects::nonNull)
+                    .map(sketch -> normalizeBounds(sketch, column.type()))
+                    .reduce(ColumnSketch::mergeSketch)
+                    .ifPresent(sketch -> {
+                        merged.put(column.id(), sketch);
+                        ColumnStatistics summary = sketch.toStatistics();
+                        if (differsMaterially(table.getStatistics().columnsById().get(column.id()), summary)) {
+                            changedSummaries.put(column.id(), summary);
+                        }
+                    });
+        }
+        if (!changedSummaries.isEmpty()) {
+            editor.applyChange(new Operation.SetStatistics(tableId, changedSummaries));
+        }
+        return new SketchStore(sketchesByTableId.plus(tableId, new Blob(FileCodec.encodeStatistics(new WriteStatistics(merged)))));
+    }
+
+    private static Map<Integer, ColumnSketch> sketchPartitionKey(List<Column> partitionKey, List<NewFile> files) {
+        StatisticsCollector collector = new StatisticsCollector(partitionKey);
+        for (int keyIndex = 0; keyIndex < partitionKey.size(); keyIndex++) {
+            VectorBuilder values = VectorBuilder.create(partitionKey.get(keyIndex).type(), files.size());
+            for (NewFile file : files) {
+                values.appendValue(file.partitionValues().get(keyIndex));
+            }
+            collector.addVector(keyIndex, values.build());
+        }
+        return collector.build().sketchesByColumnId();
+    }
+
+    private static ColumnSketch normalizeBounds(ColumnSketch sketch, DataType type) {
+        return new ColumnSketch(sketch.rowCount(), sketch.nullCount(), normalizeBound(sketch.minimum(), type), normalizeBound(sketch.maximum(), type), sketch.distinctSketch());
+    }
+
+    /** Converts a bound from before a widening of the column, shortens text, and drops the unbounded kinds of value. */
+    private static @Nullable Object normalizeBound(@Nullable Object bound, DataType type) {
+        return switch (bound) {
+            case Long number when type.kind().isFloatingPoint() -> number.doubleValue();
+            case Long number when type.isFixedNumeric() -> BigDecimal.valueOf(number).setScale(type.scale());
+            case String text when text.codePointCount(0, text.length()) > MAX_BOUND_LENGTH -> text.substring(0, text.offsetByCodePoints(0, MAX_BOUND_LENGTH));
+            case ByteString _, List<?> _ -> null;
+            case null, default -> bound;
+        };
+    }
+
+    private static boolean differsMaterially(@Nullable ColumnStatistics published, ColumnStatistics current) {
+        if (published == null
+                || (published.minimum() == null) != (current.minimum() == null)
+                || Math.abs(current.distinctCount() - published.distinctCount()) > MATERIAL_RATIO * published.distinctCount()
+                || Math.abs(current.nullFraction() - published.nullFraction()) > MATERIAL_NULL_FRACTION) {
+            return true;
+        }
+        return published.minimum() instanceof Number oldMinimum && published.maximum() instanceof Number oldMaximum
+                && current.minimum() instanceof Number newMinimum && current.maximum() instanceof Number newMaximum
+                && Math.abs(newMinimum.doubleValue() - oldMinimum.doubleValue()) + Math.abs(newMaximum.doubleValue() - oldMaximum.doubleValue())
+                        > MATERIAL_RATIO / 4 * (oldMaximum.doubleValue() - oldMinimum.doubleValue());
+    }
+}

@@ -1,0 +1,185 @@
+package io.nyala.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.health.MembershipService;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.state.WitnessSet;
+import io.nyala.metadata.worker.MetadataConfig;
+import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+
+/** Catalog replicas and workers' metadata services in one JVM, with real sockets and disks. */
+final class TestCluster implements AutoCloseable {
+    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(40);
+
+    private final Path directory;
+    private final List<NodeAddress> catalogAddresses = new ArrayList<>();
+    private final Map<String, NodeAddress> addresses = new ConcurrentHashMap<>();
+    private final Map<String, NettyTransport> transports = new ConcurrentHashMap<>();
+    private final Map<Integer, CatalogServer> catalogs = new ConcurrentHashMap<>();
+    private final Map<Integer, WorkerMetadataService> workers = new ConcurrentHashMap<>();
+    private final Map<String, WorkerInfo> members = new ConcurrentHashMap<>();
+    private long lastIncarnation;
+    int snapshotEntryCount = 16_384;
+    Duration deletionGracePeriod = Duration.ofHours(1);
+
+    TestCluster(Path directory, int replicaCount) throws IOException {
+        this.directory = directory;
+        for (int index = 0; index < replicaCount; index++) {
+            catalogAddresses.add(getAddress("catalog-" + index));
+            CatalogServer.bootstrapStorage(getCatalogDirectory(index), "admin", "verifier");
+        }
+    }
+
+    static void waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(deadlineNanos - System.nanoTime()).as("time left for the condition").isPositive();
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
+    }
+
+    /** Starts everything, and waits until the witness set is complete. */
+    TestCluster startAll(int workerCount) throws IOException {
+        for (int index = 0; index < catalogAddresses.size(); index++) {
+            startCatalog(index);
+        }
+        for (int index = 0; index < workerCount; index++) {
+            startWorker(index);
+        }
+        waitUntil(() -> workers.values().stream().allMatch(worker -> {
+            WitnessSet witnesses = worker.getSnapshot().getWitnesses();
+            return worker.isCaughtUp() && witnesses.names().size() == Math.min(5, workerCount) && witnesses.previousNames().isEmpty();
+        }));
+        return this;
+    }
+
+    Path getCatalogDirectory(int index) {
+        return directory.resolve("catalog-" + index);
+    }
+
+    Path getWorkerDirectory(int index) {
+        return directory.resolve("worker-" + index);
+    }
+
+    CatalogServer getCatalog(int index) {
+        return catalogs.get(index);
+    }
+
+    WorkerMetadataService getWorker(int index) {
+        return workers.get(index);
+    }
+
+    RpcTransport getWorkerTransport(int index) {
+        return transports.get("worker-" + index);
+    }
+
+    List<NodeAddress> getCatalogAddresses() {
+        return catalogAddresses;
+    }
+
+    int waitForLeader() {
+        AtomicInteger leaderIndex = new AtomicInteger(-1);
+        waitUntil(() -> {
+            catalogs.forEach((index, catalog) -> leaderIndex.set(catalog.isServing() ? index : leaderIndex.get()));
+            return leaderIndex.get() >= 0;
+        });
+        return leaderIndex.get();
+    }
+
+    void startCatalog(int index) throws IOException {
+        CatalogConfig config = new CatalogConfig(getCatalogDirectory(index), catalogAddresses, deletionGracePeriod, Duration.ofHours(1), snapshotEntryCount, false);
+        catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index)));
+    }
+
+    WorkerMetadataService startWorker(int index) throws IOException {
+        String name = "worker-" + index;
+        NettyTransport transport = startTransport(name);
+        WorkerInfo info = WorkerInfo.createAlive(name, transport.getLocalIdentity().incarnation(), transport.getLocalAddress(), "rack-" + index);
+        members.put(name, info);
+        workers.put(index, WorkerMetadataService.start(new MetadataConfig(getWorkerDirectory(index), catalogAddresses), transport, new FixedMembership(info, members.values())));
+        return workers.get(index);
+    }
+
+    void stopCatalog(int index) throws IOException {
+        transports.remove("catalog-" + index).close();
+        catalogs.remove(index).close();
+    }
+
+    void stopWorker(int index) throws IOException {
+        workers.remove(index).close();
+        transports.remove("worker-" + index).close();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (int index : List.copyOf(workers.keySet())) {
+            stopWorker(index);
+        }
+        for (int index : List.copyOf(catalogs.keySet())) {
+            stopCatalog(index);
+        }
+    }
+
+    private NettyTransport startTransport(String name) throws IOException {
+        NettyTransport transport = NettyTransport.start(TRANSPORTCONFIG);
+        transports.put(name, transport);
+        return transport;
+    }
+
+    private NodeAddress getAddress(String name) {
+        return addresses.computeIfAbsent(name, _ -> {
+            while (true) {
+                try (ServerSocket socket = new ServerSocket(ThreadLocalRandom.current().nextInt(21_000, 32_000), 1, InetAddress.getLoopbackAddress())) {
+                    return new NodeAddress(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+                } catch (IOException _) {
+                    // The port is taken; the next iteration tries another.
+                }
+            }
+        });
+    }
+
+    private record FixedMembership(WorkerInfo localWorker, Collection<WorkerInfo> members) implements MembershipService {
+        @Override
+        public MembershipView getView() {
+            return new MembershipView(members);
+        }
+
+        @Override
+        public WorkerInfo getLocalWorker() {
+            return localWorker;
+        }
+
+        @Override
+        public Registration addListener(Consumer<MembershipView> listener) {
+            return () -> {};
+        }
+
+        @Override
+        public void setLoadSupplier(IntSupplier loadSupplier) {}
+
+        @Override
+        public void reportSlowNode(String workerName) {}
+    }
+}

@@ -1,0 +1,130 @@
+package io.nyala.metadata.fence;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives each query a snapshot with every sync commit that was acknowledged before the query arrived. A sync commit is
+ * applied by a majority of the witnesses, and a query hears from enough witnesses to intersect every majority.
+ * Queries share a round only if they arrived before it began. State is confined to the scheduler.
+ */
+public final class VisibilityFence {
+    private static final Duration TIMEOUT = Duration.ofSeconds(12);
+    private static final Duration STALE_READ_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final int MAX_FAILED_ROUND_COUNT = 15;
+    private static final int MAX_CONCURRENT_ROUND_COUNT = 8;
+
+    private final FenceEnvironment environment;
+    private final Scheduler scheduler;
+    private final Set<FenceRule> rules;
+    private List<Request> queuedRequests = new ArrayList<>();
+    private int runningRoundCount;
+
+    private static final class Request {
+        final long minVersion;
+        final boolean allowStale;
+        final CompletableFuture<MetadataSnapshot> result = new CompletableFuture<>();
+        int failedRoundCount;
+
+        Request(long minVersion, boolean allowStale) {
+            this.minVersion = minVersion;
+            this.allowStale = allowStale;
+        }
+    }
+
+    public VisibilityFence(FenceEnvironment environment, Scheduler scheduler, Set<FenceRule> rules) {
+        this.environment = environment;
+        this.scheduler = scheduler;
+        this.rules = rules;
+    }
+
+    /** Thread-safe; has the contract of MetadataService.getFencedSnapshot. */
+    public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
+        Request request = new Request(minVersion, allowStale);
+        scheduler.execute(() -> {
+            enqueueRequest(request);
+            Registration timer = scheduler.schedule(TIMEOUT, () -> finishUnfenced(request));
+            request.result.whenComplete((_, _) -> timer.close());
+            if (allowStale) {
+                Registration staleTimer = scheduler.schedule(STALE_READ_TIMEOUT, () -> completeIfStaleAllowed(request));
+                request.result.whenComplete((_, _) -> staleTimer.close());
+            }
+        });
+        return request.result;
+    }
+
+    private void enqueueRequest(Request request) {
+        queuedRequests.add(request);
+        startRound();
+    }
+
+    private void startRound() {
+        queuedRequests.removeIf(request -> request.result.isDone());
+        if (queuedRequests.isEmpty() || runningRoundCount >= MAX_CONCURRENT_ROUND_COUNT) {
+            return;
+        }
+        List<Request> requests = queuedRequests;
+        queuedRequests = new ArrayList<>();
+        runningRoundCount++;
+        new FenceRound(environment, scheduler, rules).start().whenComplete((_, error) -> {
+            runningRoundCount--;
+            requests.forEach(error == null ? this::finishFenced : this::retryRequest);
+            startRound();
+        });
+    }
+
+    /** A session may have seen a version that no witness has applied yet, if it was committed without sync. */
+    private void finishFenced(Request request) {
+        MetadataState state = environment.getState();
+        if (state.getVersion() >= request.minVersion) {
+            request.result.complete(state);
+            return;
+        }
+        environment.catchUpFromCatalog().whenCompleteAsync((_, error) -> {
+            MetadataState latestState = environment.getState();
+            if (latestState.getVersion() >= request.minVersion) {
+                request.result.complete(latestState);
+            } else if (error == null) {
+                request.result.completeExceptionally(new NyalaException(SqlState.INVALID_PARAMETER_VALUE,
+                        "metadata version %d does not exist: the catalog is at version %d".formatted(request.minVersion, latestState.getVersion())));
+            } else {
+                retryRequest(request);
+            }
+        }, scheduler);
+    }
+
+    private void retryRequest(Request request) {
+        completeIfStaleAllowed(request);
+        if (++request.failedRoundCount >= MAX_FAILED_ROUND_COUNT) {
+            finishUnfenced(request);
+        } else if (!request.result.isDone()) {
+            scheduler.schedule(RETRY_DELAY, () -> enqueueRequest(request));
+        }
+    }
+
+    private void completeIfStaleAllowed(Request request) {
+        MetadataState state = environment.getState();
+        if (request.allowStale && state.getVersion() >= Math.max(1, request.minVersion)) {
+            request.result.complete(state);
+        }
+    }
+
+    private void finishUnfenced(Request request) {
+        completeIfStaleAllowed(request);
+        MetadataState state = environment.getState();
+        request.result.completeExceptionally(state.getVersion() < request.minVersion
+                ? new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this worker is at metadata version %d and cannot reach the catalog service to obtain version %d".formatted(state.getVersion(), request.minVersion))
+                : new NyalaException(SqlState.CANNOT_CONNECT_NOW, "cannot verify that this worker's metadata is current: neither a quorum of the witnesses " + state.getWitnessNames() + " nor the catalog service is reachable")
+                        .withHint("SET allow_stale_reads = on reads the last known metadata."));
+    }
+}

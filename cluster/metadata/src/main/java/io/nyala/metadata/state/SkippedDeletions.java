@@ -1,0 +1,55 @@
+package io.nyala.metadata.state;
+
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.manifest.ManifestWriter;
+import io.nyala.metadata.manifest.PackedManifest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reconstructs the deletion records that a worker skips when it jumps from one state to a much later one. */
+public final class SkippedDeletions {
+    private SkippedDeletions() {}
+
+    /**
+     * A file that oldState knew, live or retired, and that newState does not know has had its deletion record. So has
+     * a write that was open and no longer is. Files and writes that oldState did not know are left alone.
+     */
+    public static List<FileDeletion> findDeletions(MetadataState oldState, MetadataState newState) {
+        Map<BlobId, Blob> oldManifests = indexManifests(oldState);
+        Map<BlobId, Blob> newManifests = indexManifests(newState);
+        LongSet keptFileIds = new LongOpenHashSet();
+        if (!oldManifests.isEmpty() || !oldState.openWrites.isEmpty()) {
+            newManifests.forEach((blobId, blob) -> {
+                if (!oldManifests.containsKey(blobId)) {
+                    Manifest manifest = new PackedManifest(blob);
+                    IntStream.range(0, manifest.getFileCount()).forEach(index -> keptFileIds.add(manifest.getFileId(index)));
+                }
+            });
+        }
+        List<FileDeletion> deletions = new ArrayList<>();
+        oldManifests.forEach((blobId, blob) -> {
+            if (!newManifests.containsKey(blobId)) {
+                List<DataFile> purgedFiles = new PackedManifest(blob).getFiles().stream().filter(file -> !keptFileIds.contains(file.fileId())).toList();
+                ManifestWriter.writeManifests(purgedFiles).forEach(purged -> deletions.add(new FileDeletion.RemovedFiles(List.of(new PackedManifest(purged)))));
+            }
+        });
+        oldState.openWrites.keySet().stream().filter(newState::isWriteClosed)
+                .forEach(writeId -> deletions.add(new FileDeletion.ClosedWrite(writeId, keptFileIds::contains)));
+        return deletions;
+    }
+
+    private static Map<BlobId, Blob> indexManifests(MetadataState state) {
+        Stream<Blob> liveManifests = state.getTables().flatMap(table -> ((TableState) table).manifestList.blobs().stream());
+        Stream<Blob> retiredManifests = state.retirements.values().stream().flatMap(retirement -> retirement.manifests().stream());
+        return Blob.indexBlobs(Stream.concat(liveManifests, retiredManifests).toList());
+    }
+}

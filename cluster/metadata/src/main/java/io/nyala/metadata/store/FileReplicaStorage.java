@@ -1,0 +1,170 @@
+package io.nyala.metadata.store;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.DurableFiles;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.state.Delta;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.StateCodec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A directory with a checkpoint (the root of one state), the packs with its blobs, and logs of the later deltas.
+ * Applying a delta is one append. Checkpoints are written in the background, at a log size that differs from worker to
+ * worker so that the witnesses do not all write at once.
+ */
+public final class FileReplicaStorage implements ReplicaStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(FileReplicaStorage.class);
+    private static final int MIN_CHECKPOINT_LOG_BYTES = 1 << 20;
+    /** Replaying a delta costs about as much as reading this many more bytes of log. */
+    private static final int REPLAY_OVERHEAD_BYTES = 256;
+
+    private final Path directory;
+    private final Path checkpointPath;
+    private final Executor checkpointExecutor;
+    private final PackDirectory packs;
+    private final long checkpointLogBytes = ThreadLocalRandom.current().nextLong(MIN_CHECKPOINT_LOG_BYTES, 2L * MIN_CHECKPOINT_LOG_BYTES);
+    private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
+    private @Nullable DeltaLogFile log;
+    private long logNumber;
+    private long logBytes;
+
+    public FileReplicaStorage(Path directory, Executor checkpointExecutor) {
+        this.directory = directory;
+        this.checkpointPath = directory.resolve("checkpoint");
+        this.checkpointExecutor = checkpointExecutor;
+        this.packs = new PackDirectory(directory);
+    }
+
+    @Override
+    public MetadataState loadState(Consumer<MetadataEditor.Result> replayListener) throws IOException {
+        Files.createDirectories(directory);
+        DurableFiles.syncPath(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+        Map<BlobId, Blob> blobs = packs.loadBlobs();
+        MetadataState state = readCheckpoint(blobs);
+        for (Map.Entry<Long, Path> file : listNumberedFiles(directory, "log-").entrySet()) {
+            logNumber = file.getKey();
+            DurableFiles.syncPath(file.getValue());
+            for (ByteString delta : DeltaLogFile.readDeltas(file.getValue())) {
+                // The hash chain skips deltas that the checkpoint covers, and all that follow a gap.
+                if (Delta.readPreviousHash(delta) == state.getChainHash() && blobs.keySet().containsAll(Delta.readBlobIds(delta))) {
+                    MetadataEditor.Result result = MetadataEditor.applyDelta(state, delta, blobs);
+                    replayListener.accept(result);
+                    state = result.state();
+                }
+                logBytes += delta.size() + REPLAY_OVERHEAD_BYTES;
+            }
+        }
+        return state;
+    }
+
+    @Override
+    public void appendVersions(List<MetadataEditor.Result> versions) throws IOException {
+        packs.writePack(versions.stream().flatMap(version -> version.delta().externalBlobs().stream()).toList());
+        List<ByteString> deltas = versions.stream().map(version -> version.delta().bytes()).toList();
+        if (log == null) {
+            log = new DeltaLogFile(directory.resolve("log-" + ++logNumber));
+        }
+        log.appendDeltas(deltas);
+        logBytes += deltas.stream().mapToLong(delta -> delta.size() + REPLAY_OVERHEAD_BYTES).sum();
+        if (logBytes >= checkpointLogBytes && runningCheckpoint.isDone()) {
+            syncLog();
+            close();
+            startCheckpoint(versions.getLast().state());
+        }
+    }
+
+    @Override
+    public void syncLog() throws IOException {
+        if (log != null) {
+            log.sync();
+        }
+    }
+
+    @Override
+    public void replaceState(MetadataState state) throws IOException {
+        close();
+        logBytes = 0;
+        writeCheckpoint(state, packs.listPacks(), logNumber);
+    }
+
+    @Override
+    public void storeBlobs(List<Blob> blobs) throws IOException {
+        packs.writePack(blobs);
+    }
+
+    /** Waits for a running checkpoint and closes the log. The next append starts a new one. */
+    @Override
+    public void close() throws IOException {
+        runningCheckpoint.join();
+        DeltaLogFile closedLog = log;
+        log = null;
+        if (closedLog != null) {
+            closedLog.close();
+        }
+    }
+
+    static NavigableMap<Long, Path> listNumberedFiles(Path directory, String prefix) throws IOException {
+        NavigableMap<Long, Path> filesByNumber = new TreeMap<>();
+        try (Stream<Path> files = Files.list(directory)) {
+            files.filter(file -> file.getFileName().toString().matches(prefix + "[0-9]+"))
+                    .forEach(file -> filesByNumber.put(Long.valueOf(file.getFileName().toString().substring(prefix.length())), file));
+        }
+        return filesByNumber;
+    }
+
+    private MetadataState readCheckpoint(Map<BlobId, Blob> blobs) {
+        if (!Files.exists(checkpointPath)) {
+            return MetadataState.INITIAL;
+        }
+        try {
+            ByteString root = PackFile.open(checkpointPath).readBlobs().getFirst().getBytes();
+            if (!blobs.keySet().containsAll(StateCodec.readBlobIds(root))) {
+                throw new IOException(checkpointPath + " refers to a missing pack file");
+            }
+            return StateCodec.decodeRoot(root, blobs);
+        } catch (IOException e) {
+            LOG.warn("Ignoring the metadata checkpoint, whose content will be fetched again: {}", e.getMessage());
+            return MetadataState.INITIAL;
+        }
+    }
+
+    private void startCheckpoint(MetadataState state) {
+        List<PackFile> candidatePacks = packs.listPacks();
+        long lastCoveredLogNumber = logNumber;
+        logBytes = 0;
+        runningCheckpoint = CompletableFuture.runAsync(() -> {
+            try {
+                writeCheckpoint(state, candidatePacks, lastCoveredLogNumber);
+            } catch (IOException e) {
+                LOG.warn("Cannot write a metadata checkpoint in {}, so its logs are kept: {}", directory, e.toString());
+            }
+        }, checkpointExecutor);
+    }
+
+    private void writeCheckpoint(MetadataState state, List<PackFile> candidatePacks, long lastCoveredLogNumber) throws IOException {
+        List<PackFile> obsoletePacks = packs.storeState(state, candidatePacks);
+        PackFile.write(checkpointPath, List.of(new Blob(StateCodec.encodeRoot(state))));
+        packs.deletePacks(obsoletePacks);
+        for (Path coveredLog : listNumberedFiles(directory, "log-").headMap(lastCoveredLogNumber, true).values()) {
+            Files.delete(coveredLog);
+        }
+    }
+}

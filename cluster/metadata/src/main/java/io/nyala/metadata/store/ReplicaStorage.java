@@ -1,0 +1,29 @@
+package io.nyala.metadata.store;
+
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.state.MetadataState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A worker's persistent copy of the metadata. Except for storeBlobs, calls come from one thread at a time. */
+public interface ReplicaStorage extends Closeable {
+    /**
+     * Returns the last stored state, or MetadataState.INITIAL if there is none or it is damaged, and passes each delta
+     * that it replays to replayListener. The returned state is durable.
+     */
+    MetadataState loadState(Consumer<MetadataEditor.Result> replayListener) throws IOException;
+
+    /** Appends consecutive versions. They are durable after the next syncLog. */
+    void appendVersions(List<MetadataEditor.Result> versions) throws IOException;
+
+    void syncLog() throws IOException;
+
+    /** Replaces all content with state, durably. This also recovers from a failed append. */
+    void replaceState(MetadataState state) throws IOException;
+
+    /** Moves blobs from the heap to the disk ahead of the replaceState that uses them. */
+    void storeBlobs(List<Blob> blobs) throws IOException;
+}

@@ -1,0 +1,169 @@
+package io.nyala.metadata.worker;
+
+import io.netty.buffer.Unpooled;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.proto.LeaderAnnouncement;
+import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.InboundMessage;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.Payloads;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.Scheduler;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's connections to all catalog replicas. A new leader announces itself on them, so a failover needs no search
+ * and no timeout of the connection to the old leader. State is confined to the scheduler.
+ */
+final class CatalogLink implements AutoCloseable {
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(300);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+    private static final long DISCOVERY_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private final RpcTransport transport;
+    private final Scheduler scheduler;
+    private final List<Endpoint> endpoints;
+    private final Supplier<WorkerReport.Builder> reportSource;
+    private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
+    private volatile @Nullable Leader leader;
+    private volatile long outageStartNanos;
+    private Registration reportTimer = () -> {};
+    private volatile boolean closed;
+
+    /** The catalog replica that serves, and the connection on which it said so. */
+    record Leader(NodeAddress address, Connection connection, long announcementId) {}
+
+    private static final class Endpoint {
+        final NodeAddress address;
+        @Nullable Connection connection;
+        LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
+
+        Endpoint(NodeAddress address) {
+            this.address = address;
+        }
+    }
+
+    CatalogLink(RpcTransport transport, List<NodeAddress> addresses, Supplier<WorkerReport.Builder> reportSource) {
+        this.transport = transport;
+        this.scheduler = transport.getScheduler();
+        this.endpoints = addresses.stream().map(Endpoint::new).toList();
+        this.reportSource = reportSource;
+        this.outageStartNanos = scheduler.getNanos();
+    }
+
+    void start() {
+        transport.registerHandler(MetadataMessages.ANNOUNCE_LEADER, this::handleAnnouncement);
+        scheduler.execute(() -> endpoints.forEach(this::connect));
+        reportTimer = scheduler.scheduleRepeating(REPORT_INTERVAL, this::sendReports);
+    }
+
+    /** Calls listener on the scheduler after findLeader has changed. */
+    Registration addLeaderListener(Runnable listener) {
+        leaderListeners.add(listener);
+        return () -> leaderListeners.remove(listener);
+    }
+
+    @Nullable Leader findLeader() {
+        return leader;
+    }
+
+    /** Returns for how long no replica has served, or 0 if one does. */
+    long getOutageNanos() {
+        return leader != null ? 0 : scheduler.getNanos() - outageStartNanos;
+    }
+
+    boolean mayReachLeader() {
+        return getOutageNanos() < DISCOVERY_NANOS;
+    }
+
+    /** Reports to the leader, or to every replica while none serves. Call on the scheduler. */
+    void sendReports() {
+        for (Endpoint endpoint : endpoints) {
+            if (leader == null || endpoint.announcement.getLeading()) {
+                sendReport(endpoint);
+            }
+        }
+    }
+
+    /** Makes a linearizable read, and waits for a leader first if an election may be in progress. */
+    CompletableFuture<Map.Entry<NodeAddress, LogPosition>> readPosition() {
+        Leader current = leader;
+        if (current != null) {
+            return current.connection()
+                    .request(MetadataMessages.READ_POSITION, Unpooled.EMPTY_BUFFER, payload -> Map.entry(current.address(), Payloads.parse(LogPosition.parser(), payload)), READ_TIMEOUT);
+        }
+        if (!mayReachLeader()) {
+            return CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the catalog service is unavailable"));
+        }
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        scheduler.schedule(Duration.ofMillis(50), () -> delay.complete(null));
+        return delay.thenCompose(_ -> readPosition());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        reportTimer.close();
+    }
+
+    private void connect(Endpoint endpoint) {
+        if (closed) {
+            return;
+        }
+        Connection connection = transport.getConnection(endpoint.address, Lane.CONTROL);
+        endpoint.connection = connection;
+        sendReport(endpoint);
+        Registration watch = connection.watch();
+        connection.addCloseListener(_ -> {
+            watch.close();
+            endpoint.connection = null;
+            endpoint.announcement = LeaderAnnouncement.getDefaultInstance();
+            updateLeader();
+            scheduler.schedule(RECONNECT_DELAY, () -> connect(endpoint));
+        });
+    }
+
+    private void sendReport(Endpoint endpoint) {
+        if (endpoint.connection != null) {
+            endpoint.connection.send(MetadataMessages.REPORT_WORKER, reportSource.get().setAnnouncementId(endpoint.announcement.getAnnouncementId()).build());
+        }
+    }
+
+    private void handleAnnouncement(InboundMessage message) {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.connection == message.getConnection()) {
+                endpoint.announcement = message.parsePayload(LeaderAnnouncement.parser());
+                sendReport(endpoint);
+                updateLeader();
+            }
+        }
+    }
+
+    private void updateLeader() {
+        Leader newLeader = endpoints.stream()
+                .filter(endpoint -> endpoint.announcement.getServing())
+                .max(Comparator.comparingLong(endpoint -> endpoint.announcement.getTerm()))
+                .map(endpoint -> new Leader(endpoint.address, Objects.requireNonNull(endpoint.connection), endpoint.announcement.getAnnouncementId()))
+                .orElse(null);
+        if (!Objects.equals(newLeader, leader)) {
+            outageStartNanos = scheduler.getNanos();
+            leader = newLeader;
+            leaderListeners.forEach(Runnable::run);
+        }
+    }
+}

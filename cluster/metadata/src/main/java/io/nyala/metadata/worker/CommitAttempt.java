@@ -1,0 +1,110 @@
+package io.nyala.metadata.worker;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.proto.CommitRequest;
+import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one commit until it has a definite outcome or its deadline has passed. Every copy has the same commit id, so the
+ * catalog applies at most one. State is confined to the scheduler.
+ */
+final class CommitAttempt {
+    private static final Duration TIMEOUT = Duration.ofSeconds(12);
+    /** Large commits get more time, since the catalog first distributes their manifests. */
+    private static final int BYTES_PER_EXTRA_SECOND = 512 << 10;
+    private static final int MAX_CONTROL_LANE_BYTES = 64 << 10;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+    private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long MIN_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final String CATALOG_UNAVAILABLE = "the catalog service is unavailable";
+
+    private final RpcTransport transport;
+    private final Scheduler scheduler;
+    private final CatalogLink link;
+    private final CommitRequest request;
+    private final Duration timeout;
+    private final long startNanos;
+    private final CompletableFuture<CommitResponse> result = new CompletableFuture<>();
+    private CatalogLink.@Nullable Leader addressedLeader;
+    /** The copies that have been sent and not refused, and so may be applied. */
+    private int undecidedCount;
+    private String lastObstacle = CATALOG_UNAVAILABLE;
+
+    CommitAttempt(RpcTransport transport, CatalogLink link, CommitRequest request) {
+        this.transport = transport;
+        this.scheduler = transport.getScheduler();
+        this.link = link;
+        this.request = request;
+        this.timeout = TIMEOUT.plusSeconds(request.getChanges().size() / BYTES_PER_EXTRA_SECOND);
+        this.startNanos = scheduler.getNanos();
+    }
+
+    CompletableFuture<CommitResponse> start() {
+        List<Registration> registrations = List.of(
+                link.addLeaderListener(this::sendRequest),
+                scheduler.scheduleRepeating(RETRY_DELAY, this::sendRequest),
+                scheduler.schedule(timeout, this::giveUp));
+        result.whenComplete((_, _) -> registrations.forEach(Registration::close));
+        scheduler.execute(this::sendRequest);
+        return result;
+    }
+
+    private void sendRequest() {
+        CatalogLink.Leader leader = link.findLeader();
+        if (leader == null) {
+            lastObstacle = CATALOG_UNAVAILABLE;
+            if (undecidedCount == 0 && link.getOutageNanos() > MAX_OUTAGE_NANOS && scheduler.getNanos() - startNanos > MIN_WAIT_NANOS) {
+                giveUp();
+            }
+            return;
+        }
+        if (result.isDone() || leader == addressedLeader) {
+            return;
+        }
+        addressedLeader = leader;
+        CommitRequest copy = request.toBuilder().setRetry(undecidedCount > 0).build();
+        undecidedCount++;
+        Connection connection = request.getChanges().size() > MAX_CONTROL_LANE_BYTES ? transport.getConnection(leader.address(), Lane.BULK) : leader.connection();
+        connection.request(MetadataMessages.COMMIT, copy, CommitResponse.parser(), timeout)
+                .whenCompleteAsync((response, error) -> handleResponse(leader, response, error), scheduler);
+    }
+
+    private void handleResponse(CatalogLink.Leader leader, CommitResponse response, @Nullable Throwable error) {
+        if (addressedLeader == leader) {
+            addressedLeader = null;
+        }
+        if (error != null) {
+            lastObstacle = NyalaException.from(error).getMessage();
+        } else if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REFUSED) {
+            undecidedCount--;
+            lastObstacle = response.getMessage();
+        } else if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED) {
+            result.completeExceptionally(new NyalaException(SqlState.fromCode(response.getSqlState()), response.getMessage())
+                    .withHint(response.getHint().isEmpty() ? null : response.getHint()));
+        } else {
+            result.complete(response);
+        }
+    }
+
+    private void giveUp() {
+        if (undecidedCount == 0 || request.getCommitId() == 0) {
+            result.completeExceptionally(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "cannot change data or metadata now: " + lastObstacle)
+                    .withHint("Nothing was changed. Reads are not affected."));
+        } else {
+            result.completeExceptionally(new NyalaException(SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "the commit was sent, but was not confirmed within " + timeout.toSeconds() + " s, so it may or may not take effect")
+                    .withHint("Check the data before repeating the statement, or load with a label."));
+        }
+    }
+}

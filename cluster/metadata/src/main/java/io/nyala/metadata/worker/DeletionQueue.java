@@ -1,0 +1,51 @@
+package io.nyala.metadata.worker;
+
+import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.state.MetadataState;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds deletion records until storage listens and the replica has caught up, so that a record which is replayed after a
+ * restart is checked against the current replica sets. Thread-safe.
+ */
+final class DeletionQueue {
+    private static final int MAX_HELD_COUNT = 100_000;
+
+    private final Queue<FileDeletion> heldDeletions = new ArrayDeque<>();
+    private @Nullable Consumer<FileDeletion> listener;
+    private @Nullable Supplier<MetadataState> stateSource;
+
+    /** Beyond MAX_HELD_COUNT records are dropped, which leaves unused files on the disk and loses nothing. */
+    synchronized void addDeletions(List<FileDeletion> deletions) {
+        if (heldDeletions.size() < MAX_HELD_COUNT) {
+            heldDeletions.addAll(deletions);
+        }
+        deliverDeletions();
+    }
+
+    synchronized void setListener(Consumer<FileDeletion> newListener) {
+        listener = newListener;
+        deliverDeletions();
+    }
+
+    synchronized void markCaughtUp(Supplier<MetadataState> currentState) {
+        stateSource = currentState;
+        deliverDeletions();
+    }
+
+    private void deliverDeletions() {
+        while (listener != null && stateSource != null && !heldDeletions.isEmpty()) {
+            FileDeletion deletion = heldDeletions.remove();
+            boolean rejoined = deletion instanceof FileDeletion.ReleasedReplicas(int replicaSetId, String workerName)
+                    && stateSource.get().getReplicaSet(replicaSetId).workerNames().contains(workerName);
+            if (!rejoined) {
+                listener.accept(deletion);
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package io.nyala.metadata.worker;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.MonotonicClock;
+import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.protocol.LogPositions;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.SkippedDeletions;
+import io.nyala.metadata.state.WitnessSet;
+import io.nyala.metadata.store.ReplicaStorage;
+import io.nyala.topic.TopicLog;
+import io.nyala.topic.TopicSnapshot;
+import io.nyala.topic.TopicSource;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's complete copy of the metadata. It applies deltas on the apply executor, keeps them on disk, and serves the
+ * recent ones to peers. While its disk fails it stays current in memory, and only stops reporting versions as durable.
+ */
+final class MetadataReplica implements TopicSource {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataReplica.class);
+    private static final int RETAINED_LOG_BYTES = 1 << 20;
+    private static final long STORAGE_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private final String workerName;
+    private final ReplicaStorage storage;
+    private final MonotonicClock clock;
+    private final TopicLog recentLog = new TopicLog(0, RETAINED_LOG_BYTES);
+    private final List<Consumer<MetadataSnapshot>> snapshotListeners = new CopyOnWriteArrayList<>();
+    private final Consumer<List<FileDeletion>> deletionSink;
+    private volatile MetadataState state;
+    private volatile LogPosition durablePosition;
+    private Runnable durabilityListener = () -> {};
+    private volatile boolean storageFailed;
+    private long storageFailureNanos;
+
+    MetadataReplica(String workerName, ReplicaStorage storage, MonotonicClock clock, Consumer<List<FileDeletion>> deletionSink) throws IOException {
+        this.workerName = workerName;
+        this.storage = storage;
+        this.clock = clock;
+        this.deletionSink = deletionSink;
+        state = storage.loadState(version -> {
+            appendToRecentLog(version);
+            deletionSink.accept(version.deletions());
+        });
+        if (recentLog.getLastVersion() != state.getVersion()) {
+            recentLog.resetTo(state.getVersion());
+        }
+        durablePosition = state.getPosition();
+    }
+
+    MetadataState getState() {
+        return state;
+    }
+
+    LogPosition getDurablePosition() {
+        return durablePosition;
+    }
+
+    boolean hasStorageFailed() { return storageFailed; }
+
+void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
+        snapshotListeners.add(listener);
+    }
+
+    /** Call before the first delta. */
+    void setDurabilityListener(Runnable listener) {
+        durabilityListener = listener;
+    }
+
+    /** Publishes the deltas before it writes them: they are already durable in the catalog. */
+    void applyDeltas(List<ByteString> deltas, Map<BlobId, Blob> externalBlobs) {
+        List<MetadataEditor.Result> versions = new ArrayList<>();
+        MetadataState newState = state;
+        boolean isWitness = false;
+        for (ByteString delta : deltas) {
+            versions.add(MetadataEditor.applyDelta(newState, delta, externalBlobs));
+            newState = versions.getLast().state();
+            WitnessSet witnesses = newState.getWitnesses();
+            isWitness |= witnesses.names().contains(workerName) || witnesses.previousNames().contains(workerName);
+        }
+        versions.forEach(this::appendToRecentLog);
+        state = newState;
+        storeVersions(versions, isWitness);
+        notifyListeners(versions.stream().flatMap(version -> version.deletions().stream()).toList());
+    }
+
+    /** Jumps to newState, unless deltas have overtaken it. */
+    void replaceState(MetadataState newState) {
+        MetadataState oldState = state;
+        if (LogPositions.isBehind(oldState, newState.getPosition())) {
+            LOG.info("Replacing metadata version {} with a copy of version {}", oldState.getVersion(), newState.getVersion());
+            recentLog.resetTo(newState.getVersion());
+            state = newState;
+            storeWholeState();
+            notifyListeners(SkippedDeletions.findDeletions(oldState, newState));
+        }
+    }
+
+    /** Makes the state durable again after a disk error, at most once in STORAGE_RETRY_NANOS. */
+    void retryStorage() {
+        if (storageFailed && clock.getNanos() - storageFailureNanos >= STORAGE_RETRY_NANOS) {
+            storeWholeState();
+        }
+    }
+
+    @Override
+    public long getEpoch() {
+        return 0;
+    }
+
+    @Override
+    public long getLastVersion() {
+        return recentLog.getLastVersion();
+    }
+
+    @Override
+    public List<ByteString> readDeltasAfter(long version, int maxBytes) {
+        return recentLog.readDeltasAfter(version, maxBytes);
+    }
+
+    @Override
+    public TopicSnapshot getSnapshot() {
+        return new TopicSnapshot(state.getVersion(), ByteString.EMPTY);
+    }
+
+    private void appendToRecentLog(MetadataEditor.Result version) {
+        if (recentLog.getLastVersion() != version.state().getVersion() - 1) {
+            recentLog.resetTo(version.state().getVersion() - 1);
+        }
+        recentLog.appendDelta(version.delta().bytes());
+    }
+
+    private void storeVersions(List<MetadataEditor.Result> versions, boolean isWitness) {
+        if (storageFailed) {
+            return;
+        }
+        try {
+            storage.appendVersions(versions);
+            if (isWitness) {
+                storage.syncLog();
+                markDurable();
+            }
+        } catch (IOException e) {
+            recordStorageFailure(e);
+        }
+    }
+
+    private void storeWholeState() {
+        try {
+            storage.replaceState(state);
+            storageFailed = false;
+            markDurable();
+        } catch (IOException e) {
+            recordStorageFailure(e);
+        }
+    }
+
+    private void markDurable() {
+        durablePosition = state.getPosition();
+        durabilityListener.run();
+    }
+
+    private void recordStorageFailure(IOException error) {
+        LOG.error("Cannot store metadata version {}, which is kept in memory: {}", state.getVersion(), error.toString());
+        storageFailed = true;
+        storageFailureNanos = clock.getNanos();
+    }
+
+    private void notifyListeners(List<FileDeletion> deletions) {
+        snapshotListeners.forEach(listener -> listener.accept(state));
+        deletionSink.accept(deletions);
+    }
+}

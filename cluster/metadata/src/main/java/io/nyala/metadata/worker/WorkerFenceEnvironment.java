@@ -1,0 +1,99 @@
+package io.nyala.metadata.worker;
+
+import io.netty.buffer.Unpooled;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.fence.FenceEnvironment;
+import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.proto.WitnessReply;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.Payloads;
+import io.nyala.rpc.RpcTransport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Connects the visibility fence to the network, and answers the polls of other workers on the event loop. */
+final class WorkerFenceEnvironment implements FenceEnvironment {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(8);
+
+    private final RpcTransport transport;
+    private final MembershipService membership;
+    private final MetadataReplica replica;
+    private final ReplicaSynchronizer synchronizer;
+    private final CatalogLink link;
+    private volatile boolean caughtUp;
+
+    WorkerFenceEnvironment(RpcTransport transport, MembershipService membership, MetadataReplica replica, ReplicaSynchronizer synchronizer, CatalogLink link) {
+        this.transport = transport;
+        this.membership = membership;
+        this.replica = replica;
+        this.synchronizer = synchronizer;
+        this.link = link;
+    }
+
+    void start() {
+        transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(createReply()));
+    }
+
+    /** Whether this process has caught up with a linearizable read of the catalog, which an old disk cannot fake. */
+    boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    @Override
+    public MetadataState getState() {
+        return replica.getState();
+    }
+
+    @Override
+    public CompletableFuture<WitnessReply> pollWitness(String witnessName) {
+        if (witnessName.equals(transport.getLocalIdentity().name())) {
+            return CompletableFuture.completedFuture(createReply());
+        }
+        WorkerInfo witness = membership.getView().findWorker(witnessName);
+        if (witness == null) {
+            return CompletableFuture.failedFuture(createUnknownWorkerError(witnessName));
+        }
+        // The view may name a former incarnation during an outage of the health service; any incarnation may answer.
+        Connection connection = witness.state() == WorkerState.ALIVE ? witness.getConnection(transport, Lane.CONTROL) : transport.getConnection(witness.address(), Lane.CONTROL);
+        return connection.request(MetadataMessages.POLL_WITNESS, Unpooled.EMPTY_BUFFER, payload -> {
+            if (!connection.getPeer().name().equals(witnessName)) {
+                throw createUnknownWorkerError(witnessName);
+            }
+            return Payloads.parse(WitnessReply.parser(), payload);
+        }, POLL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Void> catchUpFromWitness(String witnessName, LogPosition position) {
+        WorkerInfo witness = membership.getView().findWorker(witnessName);
+        return witness == null ? CompletableFuture.failedFuture(createUnknownWorkerError(witnessName)) : synchronizer.catchUp(witness.address(), position);
+    }
+
+    @Override
+    public CompletableFuture<Void> catchUpFromCatalog() {
+        return link.readPosition()
+                .thenCompose(read -> synchronizer.catchUp(read.getKey(), read.getValue()))
+                .thenRun(() -> caughtUp = true);
+    }
+
+    @Override
+    public boolean mayReachCatalog() {
+        return link.mayReachLeader();
+    }
+
+    /** Reads caughtUp first, so that the flag never vouches for an older position. */
+    private WitnessReply createReply() {
+        return WitnessReply.newBuilder().setCaughtUp(caughtUp).setPosition(replica.getState().getPosition()).build();
+    }
+
+    private static NyalaException createUnknownWorkerError(String workerName) {
+        return new NyalaException(SqlState.CONNECTION_FAILURE, "the address of witness \"" + workerName + "\" is unknown");
+    }
+}

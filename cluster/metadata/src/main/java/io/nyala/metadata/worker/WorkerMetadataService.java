@@ -1,0 +1,280 @@
+package io.nyala.metadata.worker;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.fence.VisibilityFence;
+import io.nyala.metadata.proto.CommitRequest;
+import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.ChangeWriter;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.Operation;
+import io.nyala.metadata.store.FileReplicaStorage;
+import io.nyala.metadata.store.ReplicaStorage;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.Scheduler;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The entry class of this module on a worker: the replica, the visibility fence and the commit client. */
+public final class WorkerMetadataService implements MetadataService, AutoCloseable {
+    
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration LOCAL_APPLY_TIMEOUT = Duration.ofSeconds(1);
+    private static final int OBJECT_ID_BLOCK_SIZE = 64;
+    private static final int MAX_COMMIT_BYTES = 60 << 20;
+
+    private final RpcTransport transport;
+    private final MembershipService membership;
+    private final ReplicaRuntime runtime;
+    private final long startIncarnation;
+private final DeletionQueue deletions = new DeletionQueue();
+    private final MetadataReplica replica;
+    private final CatalogLink link;
+    private final ReplicaSynchronizer synchronizer;
+    private final WorkerFenceEnvironment environment;
+    private final VisibilityFence fence;
+    private final Queue<Integer> unusedObjectIds = new ConcurrentLinkedQueue<>();
+    private final Set<Long> abortedWriteIds = ConcurrentHashMap.newKeySet();
+    private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new ConcurrentSkipListMap<>();
+    private final List<Registration> registrations = new ArrayList<>();
+    private CatalogLink.@Nullable Leader synchronizedLeader;
+    private CompletableFuture<?> runningSynchronization = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> runningAbort = CompletableFuture.completedFuture(null);
+
+    private WorkerMetadataService(List<NodeAddress> catalogAddresses, RpcTransport transport, MembershipService membership, ReplicaRuntime runtime) throws IOException {
+        this.transport = transport;
+        this.membership = membership;
+        this.runtime = runtime;
+startIncarnation = transport.getLocalIdentity().incarnation();
+        replica = new MetadataReplica(transport.getLocalIdentity().name(), runtime.storage(), transport.getScheduler(), deletions::addDeletions);
+        link = new CatalogLink(transport, catalogAddresses, this::createReport);
+        synchronizer = new ReplicaSynchronizer(transport, replica, runtime, this::listLeaderAddress, this::listBlobSources);
+        environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link);
+        fence = new VisibilityFence(environment, transport.getScheduler(), runtime.rules());
+    }
+
+    /** Loads the local replica and returns. It needs no other node. */
+    public static WorkerMetadataService start(MetadataConfig config, RpcTransport transport, MembershipService membership) throws IOException {
+        ThreadPoolExecutor applyExecutor = new ThreadPoolExecutor(1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("metadata-apply").daemon().factory());
+        applyExecutor.allowCoreThreadTimeOut(true);
+        Executor backgroundExecutor = task -> Thread.ofVirtual().name("metadata-background").start(task);
+        ReplicaStorage storage = new FileReplicaStorage(config.dataDirectory(), backgroundExecutor);
+        return start(config.catalogAddresses(), transport, membership, new ReplicaRuntime(storage, applyExecutor, backgroundExecutor, new SecureRandom(), FenceRule.ALL));
+    }
+
+    public static WorkerMetadataService start(List<NodeAddress> catalogAddresses, RpcTransport transport, MembershipService membership, ReplicaRuntime runtime) throws IOException {
+        WorkerMetadataService service = new WorkerMetadataService(catalogAddresses, transport, membership, runtime);
+        service.startComponents();
+        return service;
+    }
+
+    @Override
+    public MetadataState getSnapshot() {
+        return replica.getState();
+    }
+
+    @Override
+    public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
+        return fence.getFencedSnapshot(minVersion, allowStale);
+    }
+
+    @Override
+    public void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
+        replica.addSnapshotListener(listener);
+    }
+
+    @Override
+    public void setDeletionListener(Consumer<FileDeletion> listener) {
+        deletions.setListener(listener);
+    }
+
+    @Override
+    public int allocateObjectId() {
+        Integer unusedId = unusedObjectIds.poll();
+        if (unusedId != null) {
+            return unusedId;
+        }
+        int firstId = Futures.awaitResult(sendOperations(List.of(new Operation.AllocateObjectIds(OBJECT_ID_BLOCK_SIZE)), List.of())).getFirstObjectId();
+        IntStream.range(firstId + 1, firstId + OBJECT_ID_BLOCK_SIZE).forEach(unusedObjectIds::add);
+        return firstId;
+    }
+
+    @Override
+    public long beginWrite() {
+        return Futures.awaitResult(sendOperations(List.of(new Operation.BeginWrite(transport.getLocalIdentity())), List.of())).getFirstWriteId();
+    }
+
+    /** Also waits briefly for the local replica, so that getSnapshot normally shows the commit. */
+    @Override
+    public CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
+        try {
+            return submitCommit(changes, writeIds, sync).thenCompose(result -> waitForVersion(result.version()).thenApply(_ -> result)).join();
+        } catch (CompletionException e) {
+            throw NyalaException.from(e);
+        }
+    }
+
+    /** The non-blocking form of commitChanges. */
+    public CompletableFuture<CommitResult> submitCommit(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
+        ByteString encodedChanges = ChangeWriter.encodeChanges(changes);
+        CommitRequest request = CommitRequest.newBuilder()
+                .setCommitId(runtime.random().nextLong(1, Long.MAX_VALUE))
+                .setSenderVersion(getSnapshot().getVersion())
+                .setSync(sync)
+                .setChanges(encodedChanges)
+                .addAllWriteIds(writeIds)
+                .build();
+        CompletableFuture<CommitResponse> response = encodedChanges.size() <= MAX_COMMIT_BYTES
+                ? new CommitAttempt(transport, link, request).start()
+                : CompletableFuture.failedFuture(new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the commit has %d bytes of metadata, but the limit is %d".formatted(encodedChanges.size(), MAX_COMMIT_BYTES)).withHint("Commit fewer files at a time."));
+        // An abort is harmless after an unknown outcome too: whichever of the two the catalog applies first wins.
+        return response.whenComplete((_, error) -> {
+                    if (error != null) {
+                        writeIds.forEach(this::abortWrite);
+                    }
+                })
+                .thenApply(reply -> new CommitResult(reply.getVersion(), reply.getOutcome() == CommitResponse.Outcome.OUTCOME_DUPLICATE_LABEL));
+    }
+
+    @Override
+    public void abortWrite(long writeId) {
+        abortedWriteIds.add(writeId);
+        transport.getScheduler().execute(this::sendAborts);
+    }
+
+    public boolean isCatalogReachable() {
+        return link.findLeader() != null;
+    }
+
+    /** Whether this process has caught up with the catalog at least once. */
+    public boolean isCaughtUp() {
+        return environment.isCaughtUp();
+    }
+
+    /** Returns the metadata bytes received by all routes, without fence polls. */
+    public long getReceivedBytes() {
+        return MetadataMessages.getReceivedBytes(transport);
+    }
+
+    @Override
+    public void close() throws IOException {
+        registrations.forEach(Registration::close);
+        link.close();
+        synchronizer.close();
+        Futures.awaitResult(CompletableFuture.runAsync(() -> {}, runtime.applyExecutor()));
+        runtime.storage().close();
+    }
+
+    private void startComponents() {
+        Scheduler scheduler = transport.getScheduler();
+        replica.setDurabilityListener(() -> scheduler.execute(link::sendReports));
+        replica.addSnapshotListener(snapshot -> versionWaiters.headMap(snapshot.getVersion(), true).values().forEach(waiter -> waiter.complete(null)));
+        registrations.add(link.addLeaderListener(() -> {
+            synchronizer.resubscribe();
+            synchronizeWithLeader();
+        }));
+        registrations.add(scheduler.scheduleRepeating(MAINTENANCE_INTERVAL, () -> {
+            synchronizeWithLeader();
+            sendAborts();
+            if (replica.hasStorageFailed()) {
+                runtime.applyExecutor().execute(replica::retryStorage);
+            }
+        }));
+        environment.start();
+        synchronizer.start();
+        link.start();
+    }
+
+    /** Catches up with each new leader once, which also moves a replica off a fork that the leader has abandoned. */
+    private void synchronizeWithLeader() {
+        CatalogLink.Leader leader = link.findLeader();
+        if (leader != null && leader != synchronizedLeader && runningSynchronization.isDone()) {
+            runningSynchronization = environment.catchUpFromCatalog().thenRunAsync(() -> {
+                synchronizedLeader = leader;
+                deletions.markCaughtUp(replica::getState);
+                link.sendReports();
+            }, transport.getScheduler());
+        }
+    }
+
+    private void sendAborts() {
+        if (!abortedWriteIds.isEmpty() && runningAbort.isDone() && isCatalogReachable()) {
+            List<Long> writeIds = List.copyOf(abortedWriteIds);
+            runningAbort = sendOperations(List.of(), writeIds).thenRun(() -> writeIds.forEach(abortedWriteIds::remove));
+        }
+    }
+
+    private CompletableFuture<CommitResponse> sendOperations(List<Operation> operations, List<Long> writeIds) {
+        return new CommitAttempt(transport, link, CommitRequest.newBuilder().setChanges(ChangeWriter.encodeChanges(operations)).addAllWriteIds(writeIds).build()).start();
+    }
+
+    private CompletableFuture<Void> waitForVersion(long version) {
+        CompletableFuture<Void> waiter = versionWaiters.computeIfAbsent(version, _ -> new CompletableFuture<>());
+        if (getSnapshot().getVersion() >= version) {
+            waiter.complete(null);
+        }
+        return waiter.completeOnTimeout(null, LOCAL_APPLY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).whenComplete((_, _) -> versionWaiters.remove(version));
+    }
+
+    private WorkerReport.Builder createReport() {
+        boolean caughtUp = environment.isCaughtUp();
+        MetadataState state = replica.getState();
+        return WorkerReport.newBuilder()
+                .setCaughtUp(caughtUp).setStartIncarnation(startIncarnation)
+                .setApplied(state.getPosition())
+                .setDurable(replica.getDurablePosition())
+                .addAllWitnessNames(state.getWitnessNames())
+                .setRack(membership.getLocalWorker().rack())
+                .setAddress(transport.getLocalAddress().toString());
+    }
+
+    private List<NodeAddress> listLeaderAddress() {
+        CatalogLink.Leader leader = link.findLeader();
+        return leader == null ? List.of() : List.of(leader.address());
+    }
+
+    /** The catalog, and then the witnesses, of which a majority has every acknowledged version. */
+    private List<NodeAddress> listBlobSources() {
+        Stream<NodeAddress> witnessAddresses = getSnapshot().getWitnessNames().stream()
+                .filter(name -> !name.equals(transport.getLocalIdentity().name()))
+                .map(membership.getView()::findWorker)
+                .filter(worker -> worker != null && worker.state() == WorkerState.ALIVE)
+                .map(worker -> Objects.requireNonNull(worker).address());
+        return Stream.concat(listLeaderAddress().stream(), witnessAddresses).toList();
+    }
+}
