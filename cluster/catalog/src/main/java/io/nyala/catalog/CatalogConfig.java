@@ -13,7 +13,13 @@ import java.util.List;
  * @param forceRecovery whether to serve without hearing from a quorum of the witnesses. If this replica's disk is
  *     outdated, that loses acknowledged commits, so it is only for witnesses that are gone for good.
  */
-public record CatalogConfig(Path dataDirectory, List<NodeAddress> replicaAddresses, Duration deletionGracePeriod, Duration writeTimeout, int snapshotEntryCount, boolean forceRecovery) {
+public record CatalogConfig(
+        Path dataDirectory,
+        List<NodeAddress> replicaAddresses,
+        Duration deletionGracePeriod,
+        Duration writeTimeout,
+        int snapshotEntryCount,
+        boolean forceRecovery) {
     public CatalogConfig(Path dataDirectory, List<NodeAddress> replicaAddresses) {
         this(dataDirectory, replicaAddresses, Duration.ofHours(2), Duration.ofHours(24), 16_384, false);
     }

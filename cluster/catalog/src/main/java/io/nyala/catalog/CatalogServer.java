@@ -24,7 +24,8 @@ public final class CatalogServer implements AutoCloseable {
 
     private final RpcTransport transport;
     private final CatalogStore store = new CatalogStore();
-    private final ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform().name("catalog-", 0).daemon().factory());
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("catalog-", 0).daemon().factory());
     private final RatisLog log;
     private final CatalogService service;
 
@@ -40,10 +41,12 @@ public final class CatalogServer implements AutoCloseable {
      * Prepares the directory of a replica of a new cluster, with a superuser and the schema public. It does nothing if
      * the directory is already in use. Without this call an empty replica waits for the others or for the workers.
      */
-    public static void bootstrapStorage(Path dataDirectory, String administratorName, String scramVerifier) throws IOException {
+    public static void bootstrapStorage(Path dataDirectory, String administratorName, String scramVerifier)
+            throws IOException {
         if (!isInUse(dataDirectory)) {
             MetadataEditor editor = new MetadataEditor(MetadataState.INITIAL);
-            MetadataState.createBootstrapChanges(administratorName, scramVerifier).forEach(editor::applyChange);
+            MetadataState.createBootstrapChanges(administratorName, scramVerifier)
+                    .forEach(editor::applyChange);
             writeSeed(dataDirectory, editor.finish().state());
         }
     }
@@ -51,7 +54,9 @@ public final class CatalogServer implements AutoCloseable {
     /** Prepares an empty directory from a backup. Workers that have later metadata still take precedence over it. */
     public static long restoreStorage(Path dataDirectory, Path backupFile) throws IOException {
         if (isInUse(dataDirectory)) {
-            throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot restore into " + dataDirectory + ", which already holds a catalog");
+            throw new NyalaException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot restore into " + dataDirectory + ", which already holds a catalog");
         }
         MetadataState state = StateArchive.readArchive(backupFile);
         writeSeed(dataDirectory, state);
@@ -61,7 +66,10 @@ public final class CatalogServer implements AutoCloseable {
     /** Returns once the local log is loaded. The replica serves when it has been elected and verified. */
     public static CatalogServer start(CatalogConfig config, RpcTransport transport) throws IOException {
         if (!config.replicaAddresses().contains(transport.getLocalAddress())) {
-            throw new NyalaException(SqlState.CONFIG_FILE_ERROR, "this node's address " + transport.getLocalAddress() + " is not among the catalog replicas " + config.replicaAddresses());
+            throw new NyalaException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "this node's address " + transport.getLocalAddress() + " is not among the catalog replicas "
+                            + config.replicaAddresses());
         }
         Files.createDirectories(config.dataDirectory());
         CatalogServer server = new CatalogServer(config, transport);

@@ -21,7 +21,8 @@ class CommitTest {
             int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
             for (int day = 0; day < 30; day++) {
                 TestTables.addPartitions(cluster.getWorker(day % 6), tableId, day, 1, true);
-                assertThat(TestTables.countFiles(cluster.getWorker((day + 5) % 6), tableId)).isEqualTo(day + 1);
+                assertThat(TestTables.countFiles(cluster.getWorker((day + 5) % 6), tableId))
+                        .isEqualTo(day + 1);
             }
             TestTables.addPartitions(cluster.getWorker(0), tableId, 100, 20_000, true);
 

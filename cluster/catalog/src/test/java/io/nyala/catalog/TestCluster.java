@@ -12,6 +12,7 @@ import io.nyala.rpc.NettyTransport;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.TransportConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -40,7 +41,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<Integer, CatalogServer> catalogs = new ConcurrentHashMap<>();
     private final Map<Integer, WorkerMetadataService> workers = new ConcurrentHashMap<>();
     private final Map<String, WorkerInfo> members = new ConcurrentHashMap<>();
-    private long lastIncarnation;
+
     int snapshotEntryCount = 16_384;
     Duration deletionGracePeriod = Duration.ofHours(1);
 
@@ -55,7 +56,9 @@ final class TestCluster implements AutoCloseable {
     static void waitUntil(BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
-            assertThat(deadlineNanos - System.nanoTime()).as("time left for the condition").isPositive();
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("time left for the condition")
+                    .isPositive();
             LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
         }
     }
@@ -70,7 +73,9 @@ final class TestCluster implements AutoCloseable {
         }
         waitUntil(() -> workers.values().stream().allMatch(worker -> {
             WitnessSet witnesses = worker.getSnapshot().getWitnesses();
-            return worker.isCaughtUp() && witnesses.names().size() == Math.min(5, workerCount) && witnesses.previousNames().isEmpty();
+            return worker.isCaughtUp()
+                    && witnesses.names().size() == Math.min(5, workerCount)
+                    && witnesses.previousNames().isEmpty();
         }));
         return this;
     }
@@ -109,16 +114,28 @@ final class TestCluster implements AutoCloseable {
     }
 
     void startCatalog(int index) throws IOException {
-        CatalogConfig config = new CatalogConfig(getCatalogDirectory(index), catalogAddresses, deletionGracePeriod, Duration.ofHours(1), snapshotEntryCount, false);
+        CatalogConfig config = new CatalogConfig(
+                getCatalogDirectory(index),
+                catalogAddresses,
+                deletionGracePeriod,
+                Duration.ofHours(1),
+                snapshotEntryCount,
+                false);
         catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index)));
     }
 
     WorkerMetadataService startWorker(int index) throws IOException {
         String name = "worker-" + index;
         NettyTransport transport = startTransport(name);
-        WorkerInfo info = WorkerInfo.createAlive(name, transport.getLocalIdentity().incarnation(), transport.getLocalAddress(), "rack-" + index);
+        WorkerInfo info = WorkerInfo.createAlive(
+                name, transport.getLocalIdentity().incarnation(), transport.getLocalAddress(), "rack-" + index);
         members.put(name, info);
-        workers.put(index, WorkerMetadataService.start(new MetadataConfig(getWorkerDirectory(index), catalogAddresses), transport, new FixedMembership(info, members.values())));
+        workers.put(
+                index,
+                WorkerMetadataService.start(
+                        new MetadataConfig(getWorkerDirectory(index), catalogAddresses),
+                        transport,
+                        new FixedMembership(info, members.values())));
         return workers.get(index);
     }
 
@@ -142,8 +159,9 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    private NettyTransport startTransport(String name) throws IOException {
-        NettyTransport transport = NettyTransport.start(TRANSPORTCONFIG);
+    private NettyTransport startTransport(String name) {
+        NettyTransport transport = NettyTransport.start(
+                TransportConfig.forLoopback(name).withPort(getAddress(name).port()));
         transports.put(name, transport);
         return transport;
     }
@@ -151,7 +169,8 @@ final class TestCluster implements AutoCloseable {
     private NodeAddress getAddress(String name) {
         return addresses.computeIfAbsent(name, _ -> {
             while (true) {
-                try (ServerSocket socket = new ServerSocket(ThreadLocalRandom.current().nextInt(21_000, 32_000), 1, InetAddress.getLoopbackAddress())) {
+                try (ServerSocket socket = new ServerSocket(
+                        ThreadLocalRandom.current().nextInt(21_000, 32_000), 1, InetAddress.getLoopbackAddress())) {
                     return new NodeAddress(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
                 } catch (IOException _) {
                     // The port is taken; the next iteration tries another.
@@ -160,7 +179,8 @@ final class TestCluster implements AutoCloseable {
         });
     }
 
-    private record FixedMembership(WorkerInfo localWorker, Collection<WorkerInfo> members) implements MembershipService {
+    private record FixedMembership(WorkerInfo localWorker, Collection<WorkerInfo> members)
+            implements MembershipService {
         @Override
         public MembershipView getView() {
             return new MembershipView(members);

@@ -18,29 +18,48 @@ import java.util.stream.IntStream;
 
 /** A table partitioned by day, and files for it. */
 final class TestTables {
-    static final List<Column> COLUMNS = List.of(new Column(1, "weight", DataType.INTEGER, false), new Column(2, "day", DataType.DATE, false));
+    static final List<Column> COLUMNS =
+            List.of(new Column(1, "weight", DataType.INTEGER, false), new Column(2, "day", DataType.DATE, false));
     static final ColumnMapping MAPPING = new ColumnMapping(Map.of(1, "weight"));
 
     private TestTables() {}
 
     static int createTable(MetadataService service, String name, boolean sync) {
         int tableId = service.allocateObjectId();
-        service.commitChanges(List.of(new Change.CreateTable(tableId, Schema.PUBLIC_ID, name, Role.ADMINISTRATOR_ID, COLUMNS, List.of(2))), List.of(), sync);
+        service.commitChanges(
+                List.of(new Change.CreateTable(
+                        tableId, Schema.PUBLIC_ID, name, Role.ADMINISTRATOR_ID, COLUMNS, List.of(2))),
+                List.of(),
+                sync);
         return tableId;
     }
 
     static List<NewFile> createFiles(long writeId, int firstDay, int dayCount) {
         return IntStream.range(0, dayCount)
-                .mapToObj(index -> new NewFile(FileIds.createFileId(writeId, index), 1000 + index, 10, index * 0x9E3779B9, List.of("worker-0", "worker-1"), MAPPING, List.of((long) firstDay + index)))
+                .mapToObj(index -> new NewFile(
+                        FileIds.createFileId(writeId, index),
+                        1000 + index,
+                        10,
+                        index * 0x9E3779B9,
+                        List.of("worker-0", "worker-1"),
+                        MAPPING,
+                        List.of((long) firstDay + index)))
                 .toList();
     }
 
     static CommitResult addPartitions(MetadataService service, int tableId, int firstDay, int dayCount, boolean sync) {
         long writeId = service.beginWrite();
-        return service.commitChanges(List.of(new Change.AddFiles(tableId, createFiles(writeId, firstDay, dayCount), WriteStatistics.EMPTY)), List.of(writeId), sync);
+        return service.commitChanges(
+                List.of(new Change.AddFiles(tableId, createFiles(writeId, firstDay, dayCount), WriteStatistics.EMPTY)),
+                List.of(writeId),
+                sync);
     }
 
     static long countFiles(MetadataService service, int tableId) {
-        return Futures.awaitResult(service.getFencedSnapshot(0, false)).findTable(tableId).orElseThrow().getStatistics().fileCount();
+        return Futures.awaitResult(service.getFencedSnapshot(0, false))
+                .findTable(tableId)
+                .orElseThrow()
+                .getStatistics()
+                .fileCount();
     }
 }

@@ -83,14 +83,16 @@ public final class TopicSubscriber implements AutoCloseable {
     }
 
     /** Subscribes again at once, because the publishers or the sink's version have changed by other means. */
-public void resubscribe() {
-scheduler.execute(() -> {
-if (subscription != null) { endSubscription(subscription); }
-subscribe();
-});
-}
+    public void resubscribe() {
+        scheduler.execute(() -> {
+            if (subscription != null) {
+                endSubscription(subscription);
+            }
+            subscribe();
+        });
+    }
 
-/** Fetches and applies all that the publisher at address has beyond the sink's version. Timeout is per batch. */
+    /** Fetches and applies all that the publisher at address has beyond the sink's version. Timeout is per batch. */
     public CompletableFuture<Void> fetchFrom(NodeAddress address, Lane lane, Duration timeout) {
         return CompletableFuture.supplyAsync(this::readCursor, applyExecutor)
                 .thenCompose(cursor -> transport
@@ -144,7 +146,9 @@ subscribe();
     }
 
     private void sendSubscribe(TopicCursor cursor) {
-if (subscription != null) { return; }
+        if (subscription != null) {
+            return;
+        }
         List<NodeAddress> addresses = publishers.get();
         if (closed || addresses.isEmpty()) {
             scheduler.schedule(NEXT_ROUND_DELAY, this::subscribe);

@@ -1,6 +1,7 @@
 package io.nyala.catalog.raft;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogImage;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.proto.CommitResponse;
@@ -39,14 +40,19 @@ final class CatalogStateMachine extends BaseStateMachine {
     private final int snapshotEntryCount;
     private final Executor backgroundExecutor;
     private final Runnable leadershipListener;
-private final Runnable snapshotListener;
+    private final Runnable snapshotListener;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private volatile CompletableFuture<Void> runningSnapshot = CompletableFuture.completedFuture(null);
     private long unsavedEntryCount;
     private long unsavedBytes;
 
-    CatalogStateMachine(CatalogStore store, int snapshotEntryCount, Executor backgroundExecutor, Runnable leadershipListener, Runnable snapshotListener) {
-this.snapshotListener = snapshotListener;
+    CatalogStateMachine(
+            CatalogStore store,
+            int snapshotEntryCount,
+            Executor backgroundExecutor,
+            Runnable leadershipListener,
+            Runnable snapshotListener) {
+        this.snapshotListener = snapshotListener;
         this.store = store;
         this.snapshotEntryCount = snapshotEntryCount;
         this.backgroundExecutor = backgroundExecutor;
@@ -62,13 +68,20 @@ this.snapshotListener = snapshotListener;
 
     @Override
     public void reinitialize() throws IOException {
-        getLifeCycle().startAndTransition(() -> {
-            SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
-            store.resetTo(snapshot == null ? CatalogImage.EMPTY : CatalogImage.readImage(snapshot.getFile().getPath()));
-            if (snapshot != null) {
-                setLastAppliedTermIndex(snapshot.getTermIndex());
-            }
-        }, IOException.class);
+        getLifeCycle()
+                .startAndTransition(
+                        () -> {
+                            SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+                            store.resetTo(
+                                    snapshot == null
+                                            ? CatalogImage.EMPTY
+                                            : CatalogImage.readImage(
+                                                    snapshot.getFile().getPath()));
+                            if (snapshot != null) {
+                                setLastAppliedTermIndex(snapshot.getTermIndex());
+                            }
+                        },
+                        IOException.class);
     }
 
     /** Ratis replaces the snapshot directory after this call. */
@@ -93,7 +106,8 @@ this.snapshotListener = snapshotListener;
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         unsavedEntryCount++;
         unsavedBytes += data.size();
-        if ((unsavedEntryCount >= snapshotEntryCount || unsavedBytes >= SNAPSHOT_LOG_BYTES) && runningSnapshot.isDone()) {
+        if ((unsavedEntryCount >= snapshotEntryCount || unsavedBytes >= SNAPSHOT_LOG_BYTES)
+                && runningSnapshot.isDone()) {
             startSnapshot(TermIndex.valueOf(entry));
         }
         return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(response.toByteArray())));
@@ -108,7 +122,10 @@ this.snapshotListener = snapshotListener;
     @Override
     public long takeSnapshot() {
         SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
-        return snapshot == null || snapshot.getIndex() > getLastAppliedTermIndex().getIndex() ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+        return snapshot == null
+                        || snapshot.getIndex() > getLastAppliedTermIndex().getIndex()
+                ? RaftLog.INVALID_LOG_INDEX
+                : snapshot.getIndex();
     }
 
     @Override
@@ -138,15 +155,19 @@ this.snapshotListener = snapshotListener;
         }
         unsavedEntryCount = 0;
         unsavedBytes = 0;
-        Path file = storage.getSnapshotFile(position.getTerm(), position.getIndex()).toPath();
-        runningSnapshot = CompletableFuture.runAsync(() -> {
-            try {
-                image.writeImage(file);
-                storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())), position));
-                snapshotListener.run();
-            } catch (IOException | RuntimeException e) {
-                LOGGER.error("Cannot write the catalog snapshot {}, so the log is not compacted", file, e);
-            }
-        }, backgroundExecutor);
+        Path file =
+                storage.getSnapshotFile(position.getTerm(), position.getIndex()).toPath();
+        runningSnapshot = CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        image.writeImage(file);
+                        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(
+                                new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())), position));
+                        snapshotListener.run();
+                    } catch (IOException | RuntimeException e) {
+                        LOGGER.error("Cannot write the catalog snapshot {}, so the log is not compacted", file, e);
+                    }
+                },
+                backgroundExecutor);
     }
 }

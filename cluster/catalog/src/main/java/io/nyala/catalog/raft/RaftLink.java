@@ -58,24 +58,32 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     }
 
     static void checkMayVote(VotingBarrier barrier, RequestVoteRequestProto request) throws IOException {
-        TermIndex lastEntry = request.hasCandidateLastEntry() ? TermIndex.valueOf(request.getCandidateLastEntry()) : TermIndex.INITIAL_VALUE;
+        TermIndex lastEntry = request.hasCandidateLastEntry()
+                ? TermIndex.valueOf(request.getCandidateLastEntry())
+                : TermIndex.INITIAL_VALUE;
         if (!barrier.mayVote(request.getPreVote(), request.getCandidateTerm(), lastEntry)) {
-            throw new IOException("this replica has restarted and may not vote for log " + lastEntry + " in term " + request.getCandidateTerm());
+            throw new IOException("this replica has restarted and may not vote for log " + lastEntry + " in term "
+                    + request.getCandidateTerm());
         }
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkMayVote(barrier, request);
-        return RequestVoteReplyProto.parseFrom(sendRequest(RaftMessages.REQUEST_VOTE, request.getServerRequest(), request));
+        return RequestVoteReplyProto.parseFrom(
+                sendRequest(RaftMessages.REQUEST_VOTE, request.getServerRequest(), request));
     }
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(sendRequest(RaftMessages.APPEND_ENTRIES, request.getServerRequest(), request));
-        FollowerInfo follower = followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
+                sendRequest(RaftMessages.APPEND_ENTRIES, request.getServerRequest(), request));
+        FollowerInfo follower =
+                followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
         // Ratis never resends below a follower's match index, which an older disk invalidates. This call resets it.
-        if (follower != null && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY && reply.getNextIndex() <= follower.getMatchIndex()) {
+        if (follower != null
+                && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && reply.getNextIndex() <= follower.getMatchIndex()) {
             follower.setSnapshotIndex(-1);
         }
         return reply;
@@ -83,11 +91,13 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(sendRequest(RaftMessages.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+        return InstallSnapshotReplyProto.parseFrom(
+                sendRequest(RaftMessages.INSTALL_SNAPSHOT, request.getServerRequest(), request));
     }
 
     @Override
-    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) throws IOException {
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
         throw new IOException("the catalog does not transfer leadership");
     }
 
@@ -115,7 +125,8 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     @Override
     public InetSocketAddress getInetSocketAddress() {
-        return InetSocketAddress.createUnresolved(transport.getLocalAddress().host(), transport.getLocalAddress().port());
+        return InetSocketAddress.createUnresolved(
+                transport.getLocalAddress().host(), transport.getLocalAddress().port());
     }
 
     /** The peers are fixed. */
@@ -133,7 +144,14 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
         NodeAddress address = Objects.requireNonNull(addresses.get(RaftPeerId.valueOf(header.getReplyId())));
         Lane lane = request.getSerializedSize() > MAX_CONTROL_LANE_BYTES ? Lane.BULK : Lane.CONTROL;
         try {
-            return transport.getConnection(address, lane).request(messageType, Unpooled.wrappedBuffer(request.toByteArray()), ByteBufUtil::getBytes, REQUEST_TIMEOUT).get();
+            return transport
+                    .getConnection(address, lane)
+                    .request(
+                            messageType,
+                            Unpooled.wrappedBuffer(request.toByteArray()),
+                            ByteBufUtil::getBytes,
+                            REQUEST_TIMEOUT)
+                    .get();
         } catch (ExecutionException e) {
             throw new IOException(NyalaException.from(e).getMessage(), e);
         } catch (InterruptedException e) {

@@ -1,12 +1,12 @@
 package io.nyala.catalog.raft;
 
+import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -41,7 +41,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** One life of a Ratis server on one directory, behind its VotingBarrier. Thread-safe. */
 final class RaftReplica implements Closeable {
-    private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(UUID.nameUUIDFromBytes("nyala-catalog".getBytes(StandardCharsets.UTF_8)));
+    private static final RaftGroupId GROUP_ID =
+            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("nyala-catalog".getBytes(StandardCharsets.UTF_8)));
     private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
 
     private final VotingBarrier barrier;
@@ -60,15 +61,25 @@ final class RaftReplica implements Closeable {
     }
 
     /** Ratis formats a missing directory. That is safe, since the barrier treats an empty disk as a very old one. */
-    RaftReplica(Path directory, List<NodeAddress> replicaAddresses, RpcTransport transport, CatalogStateMachine stateMachine) throws IOException {
+    RaftReplica(
+            Path directory,
+            List<NodeAddress> replicaAddresses,
+            RpcTransport transport,
+            CatalogStateMachine stateMachine)
+            throws IOException {
         Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
         replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
         barrier = new VotingBarrier(addresses.size());
         Parameters parameters = new Parameters();
-        parameters.put(TransportRpcType.FACTORY_PARAMETER, new RaftLink(transport, addresses, barrier), ServerFactory.class);
+        parameters.put(
+                TransportRpcType.FACTORY_PARAMETER, new RaftLink(transport, addresses, barrier), ServerFactory.class);
         server = RaftServer.newBuilder()
                 .setServerId(getPeerId(replicaAddresses.indexOf(transport.getLocalAddress())))
-                .setGroup(RaftGroup.valueOf(GROUP_ID, addresses.keySet().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList()))
+                .setGroup(RaftGroup.valueOf(
+                        GROUP_ID,
+                        addresses.keySet().stream()
+                                .map(id -> RaftPeer.newBuilder().setId(id).build())
+                                .toList()))
                 .setProperties(RaftSettings.createProperties(directory, addresses.size()))
                 .setParameters(parameters)
                 .setStateMachine(stateMachine)
@@ -126,11 +137,8 @@ final class RaftReplica implements Closeable {
 
     /** Lets Ratis ask for the state machine's latest snapshot, and purge the log up to it. */
     void compactLog() {
-        try {
-            server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), SNAPSHOT_REQUEST_TIMEOUT_MILLIS));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
+                clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), SNAPSHOT_REQUEST_TIMEOUT_MILLIS));
     }
 
     /** Answers a request of another replica. Blocks until appended entries are on the disk. */
@@ -157,7 +165,8 @@ final class RaftReplica implements Closeable {
 
     private void checkMayFollow(long leaderTerm) throws IOException {
         if (!barrier.mayFollow(leaderTerm)) {
-            throw new IOException("this replica has restarted and may not follow the leader of term " + leaderTerm + " yet");
+            throw new IOException(
+                    "this replica has restarted and may not follow the leader of term " + leaderTerm + " yet");
         }
     }
 
@@ -167,21 +176,28 @@ final class RaftReplica implements Closeable {
         }
         long committedIndex = division.getRaftLog().getLastCommittedIndex();
         SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-        List<TermIndex> leaderEntries = new ArrayList<>(request.getEntriesList().stream().map(TermIndex::valueOf).toList());
+        List<TermIndex> leaderEntries = new ArrayList<>(
+                request.getEntriesList().stream().map(TermIndex::valueOf).toList());
         if (request.hasPreviousLog()) {
             leaderEntries.add(TermIndex.valueOf(request.getPreviousLog()));
         }
         for (TermIndex leaderEntry : leaderEntries) {
-            TermIndex ownEntry = snapshot != null && snapshot.getIndex() == leaderEntry.getIndex() ? snapshot.getTermIndex() : division.getRaftLog().getTermIndex(leaderEntry.getIndex());
+            TermIndex ownEntry = snapshot != null && snapshot.getIndex() == leaderEntry.getIndex()
+                    ? snapshot.getTermIndex()
+                    : division.getRaftLog().getTermIndex(leaderEntry.getIndex());
             if (leaderEntry.getIndex() <= committedIndex && ownEntry != null && !ownEntry.equals(leaderEntry)) {
-                throw new DivergedLogException("committed entry " + ownEntry + " differs from the leader's entry " + leaderEntry);
+                throw new DivergedLogException(
+                        "committed entry " + ownEntry + " differs from the leader's entry " + leaderEntry);
             }
         }
     }
 
     private static ByteBuffer readContent(RaftClientReply reply) {
         if (!reply.isSuccess()) {
-            throw new NyalaException(SqlState.CONNECTION_FAILURE, "the catalog replica has lost its leadership or is overloaded", reply.getException());
+            throw new NyalaException(
+                    SqlState.CONNECTION_FAILURE,
+                    "the catalog replica has lost its leadership or is overloaded",
+                    reply.getException());
         }
         return reply.getMessage().getContent().asReadOnlyByteBuffer();
     }

@@ -3,6 +3,8 @@ package io.nyala.catalog.raft;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.nyala.catalog.CatalogConfig;
+import io.nyala.catalog.proto.CatalogEntry;
+import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.service.ReplicatedLog;
 import io.nyala.catalog.state.CatalogStore;
@@ -66,8 +68,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     public void start(CatalogService service) throws IOException {
         startReplica(service);
-        transport.registerHandler(RaftMessages.READ_STATUS, message -> message.respondWhenComplete(CompletableFuture.supplyAsync(() -> getReplica().getStatus(), executor)));
-        for (int messageType : List.of(RaftMessages.REQUEST_VOTE, RaftMessages.APPEND_ENTRIES, RaftMessages.INSTALL_SNAPSHOT)) {
+        transport.registerHandler(
+                RaftMessages.READ_STATUS,
+                message -> message.respondWhenComplete(
+                        CompletableFuture.supplyAsync(() -> getReplica().getStatus(), executor)));
+        for (int messageType :
+                List.of(RaftMessages.REQUEST_VOTE, RaftMessages.APPEND_ENTRIES, RaftMessages.INSTALL_SNAPSHOT)) {
             transport.registerHandler(messageType, message -> {
                 byte[] payload = ByteBufUtil.getBytes(message.getPayload());
                 executor.execute(() -> handleRequest(messageType, message, payload));
@@ -81,14 +87,17 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     @Override
     public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry) {
-        return CompletableFuture.supplyAsync(() -> getReplica().submitRequest(RaftClientRequest.writeRequestType(), entry.toByteArray()), executor)
+        return CompletableFuture.supplyAsync(
+                        () -> getReplica().submitRequest(RaftClientRequest.writeRequestType(), entry.toByteArray()),
+                        executor)
                 .thenCompose(Function.identity())
                 .thenApply(content -> Payloads.parse(CommitResponse.parser(), Unpooled.wrappedBuffer(content)));
     }
 
     @Override
     public CompletableFuture<Void> awaitLinearizableRead() {
-        return CompletableFuture.supplyAsync(() -> getReplica().submitRequest(RaftClientRequest.readRequestType(), new byte[0]), executor)
+        return CompletableFuture.supplyAsync(
+                        () -> getReplica().submitRequest(RaftClientRequest.readRequestType(), new byte[0]), executor)
                 .thenCompose(Function.identity())
                 .thenAccept(_ -> {});
     }
@@ -124,7 +133,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     private void handleRequest(int messageType, InboundMessage message, byte[] payload) {
         try {
-            message.respond(Unpooled.wrappedBuffer(getReplica().handleRequest(messageType, payload).toByteArray()));
+            message.respond(Unpooled.wrappedBuffer(
+                    getReplica().handleRequest(messageType, payload).toByteArray()));
         } catch (IOException | RuntimeException e) {
             if (e instanceof RaftReplica.DivergedLogException) {
                 LOG.error("Discarding this replica's log: {}", e.getMessage());
@@ -135,7 +145,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     private void startReplica(CatalogService service) throws IOException {
-        CatalogStateMachine stateMachine = new CatalogStateMachine(store, config.snapshotEntryCount(), executor, service::checkLeadership, () -> getReplica().compactLog());
+        CatalogStateMachine stateMachine = new CatalogStateMachine(
+                store,
+                config.snapshotEntryCount(),
+                executor,
+                service::checkLeadership,
+                () -> getReplica().compactLog());
         replica = new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine);
     }
 
@@ -158,7 +173,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     continue;
                 }
                 if (config.replicaAddresses().size() > 1) {
-                    boolean acceptsMajority = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos() && (config.forceRecovery() || service.isWitnessQuorumConnected());
+                    boolean acceptsMajority = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos()
+                            && (config.forceRecovery() || service.isWitnessQuorumConnected());
                     List<ReplicaStatus> statuses = readPeerStatuses();
                     current.getBarrier().recordStatuses(current.getLastEntry(), statuses, acceptsMajority);
                 }
@@ -184,8 +200,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private List<ReplicaStatus> readPeerStatuses() {
         List<CompletableFuture<Optional<ReplicaStatus>>> replies = config.replicaAddresses().stream()
                 .filter(address -> !address.equals(transport.getLocalAddress()))
-                .map(address -> transport.getConnection(address, Lane.CONTROL)
-                        .request(RaftMessages.READ_STATUS, Unpooled.EMPTY_BUFFER, payload -> Optional.of(Payloads.parse(ReplicaStatus.parser(), payload)), STATUS_TIMEOUT)
+                .map(address -> transport
+                        .getConnection(address, Lane.CONTROL)
+                        .request(
+                                RaftMessages.READ_STATUS,
+                                Unpooled.EMPTY_BUFFER,
+                                payload -> Optional.of(Payloads.parse(ReplicaStatus.parser(), payload)),
+                                STATUS_TIMEOUT)
                         .exceptionally(_ -> Optional.empty()))
                 .toList();
         return replies.stream().flatMap(reply -> reply.join().stream()).toList();

@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import io.nyala.catalog.proto.ReplicaStatus;
 import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -28,18 +29,30 @@ final class VotingBarrier {
      *
      * @param acceptsMajority whether a majority suffices, because the witnesses can reveal what an absent replica alone has
      */
-    synchronized void recordStatuses(TermIndex ownLastEntry, List<ReplicaStatus> peerStatuses, boolean acceptsMajority) {
-        trustedPeerCount = (int) peerStatuses.stream().filter(ReplicaStatus::getTrusted).count();
-        trusted |= termComparedWithAll && ownLastEntry.compareTo(lastEntry) >= 0 && peerStatuses.size() == replicaCount - 1;
+    synchronized void recordStatuses(
+            TermIndex ownLastEntry, List<ReplicaStatus> peerStatuses, boolean acceptsMajority) {
+        trustedPeerCount =
+                (int) peerStatuses.stream().filter(ReplicaStatus::getTrusted).count();
+        trusted |= termComparedWithAll
+                && ownLastEntry.compareTo(lastEntry) >= 0
+                && peerStatuses.size() == replicaCount - 1;
         boolean comparedWithAll = peerStatuses.size() == replicaCount - 1;
         if (trusted || !(comparedWithAll || (acceptsMajority && peerStatuses.size() >= replicaCount / 2))) {
             return;
         }
         // Later terms are those of elections that this replica has taken part in, so the term is raised at most twice.
         if (!open || (comparedWithAll && !termComparedWithAll)) {
-            term = Math.max(term, peerStatuses.stream().mapToLong(ReplicaStatus::getTerm).max().orElseThrow());
+            term = Math.max(
+                    term,
+                    peerStatuses.stream()
+                            .mapToLong(ReplicaStatus::getTerm)
+                            .max()
+                            .orElseThrow());
         }
-        lastEntry = peerStatuses.stream().map(status -> TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex())).max(TermIndex::compareTo).orElseThrow();
+        lastEntry = peerStatuses.stream()
+                .map(status -> TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex()))
+                .max(TermIndex::compareTo)
+                .orElseThrow();
         open = true;
         termComparedWithAll |= comparedWithAll;
         trusted = comparedWithAll && ownLastEntry.compareTo(lastEntry) >= 0;

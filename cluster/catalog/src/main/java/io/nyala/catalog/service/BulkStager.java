@@ -52,8 +52,10 @@ final class BulkStager {
         if (request.getChanges().size() <= Delta.MAX_INLINE_MANIFEST_BYTES) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.supplyAsync(() -> ChangeReader.decodeChanges(request.getChanges()), runtime.backgroundExecutor())
-                .thenCompose(changes -> registerReplicaSets(changes).thenApplyAsync(_ -> buildManifests(changes), runtime.backgroundExecutor()))
+        return CompletableFuture.supplyAsync(
+                        () -> ChangeReader.decodeChanges(request.getChanges()), runtime.backgroundExecutor())
+                .thenCompose(changes -> registerReplicaSets(changes)
+                        .thenApplyAsync(_ -> buildManifests(changes), runtime.backgroundExecutor()))
                 .thenComposeAsync(blobIds -> new Distribution(blobIds).start(), scheduler)
                 .exceptionally(_ -> null);
     }
@@ -72,7 +74,8 @@ final class BulkStager {
                 .toList();
         CompletableFuture<?> appended = CompletableFuture.completedFuture(null);
         for (int start = 0; start < operations.size(); start += REPLICA_SETS_PER_COMMIT) {
-            List<Operation.RegisterReplicaSet> batch = operations.subList(start, Math.min(operations.size(), start + REPLICA_SETS_PER_COMMIT));
+            List<Operation.RegisterReplicaSet> batch =
+                    operations.subList(start, Math.min(operations.size(), start + REPLICA_SETS_PER_COMMIT));
             appended = appended.thenCompose(_ -> runtime.log().appendOperations(batch));
         }
         return appended;
@@ -96,7 +99,9 @@ final class BulkStager {
         Distribution(List<BlobId> blobIds) {
             this.blobIds = blobIds;
             if (!blobIds.isEmpty()) {
-                workers.getConnectedWorkers().filter(worker -> workers.isResponsive(worker.getName())).forEach(pendingWorkers::add);
+                workers.getConnectedWorkers()
+                        .filter(worker -> workers.isResponsive(worker.getName()))
+                        .forEach(pendingWorkers::add);
             }
         }
 
@@ -121,14 +126,23 @@ final class BulkStager {
                 return;
             }
             runningCount++;
-            BlobRequest request = BlobClient.encodeIds(blobIds).setSourceAddress(source.toString()).build();
-            worker.connection().request(MetadataMessages.PREFETCH_BLOBS, request, BlobResponse.parser(), DISTRIBUTION_TIMEOUT).whenCompleteAsync((_, error) -> {
-                runningCount--;
-                if (error == null) {
-                    addSource(worker.getAddress());
-                }
-                startTransfer(error == null ? source : runtime.transport().getLocalAddress());
-            }, scheduler);
+            BlobRequest request = BlobClient.encodeIds(blobIds)
+                    .setSourceAddress(source.toString())
+                    .build();
+            worker.connection()
+                    .request(MetadataMessages.PREFETCH_BLOBS, request, BlobResponse.parser(), DISTRIBUTION_TIMEOUT)
+                    .whenCompleteAsync(
+                            (_, error) -> {
+                                runningCount--;
+                                if (error == null) {
+                                    addSource(worker.getAddress());
+                                }
+                                startTransfer(
+                                        error == null
+                                                ? source
+                                                : runtime.transport().getLocalAddress());
+                            },
+                            scheduler);
         }
     }
 }

@@ -14,4 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param backgroundExecutor runs tasks that take long
  * @param seed the state to adopt if the log is empty: that of a new cluster or of a backup
  */
-public record CatalogRuntime(RpcTransport transport, CatalogStore store, ReplicatedLog log, Executor backgroundExecutor, @Nullable MetadataState seed, Set<FenceRule> rules) {}
+public record CatalogRuntime(
+        RpcTransport transport,
+        CatalogStore store,
+        ReplicatedLog log,
+        Executor backgroundExecutor,
+        @Nullable MetadataState seed,
+        Set<FenceRule> rules) {}

@@ -87,7 +87,9 @@ public final class CatalogService implements AutoCloseable {
         } else if (verifier != null) {
             verifier.advance();
         }
-        witnessQuorumConnected = leader != null || WitnessSurvey.evaluateReports(runtime.store().getState(), workers, announcement.getAnnouncementId()).hasQuorum(true);
+        witnessQuorumConnected = leader != null
+                || WitnessSurvey.evaluateReports(runtime.store().getState(), workers, announcement.getAnnouncementId())
+                        .hasQuorum(true);
     }
 
     private void followLeadership() {
@@ -108,7 +110,8 @@ public final class CatalogService implements AutoCloseable {
         workers.resetSilence();
         announce(term, false);
         if (term != 0) {
-            LogVerifier started = new LogVerifier(runtime, workers, announcement.getAnnouncementId(), config.forceRecovery());
+            LogVerifier started =
+                    new LogVerifier(runtime, workers, announcement.getAnnouncementId(), config.forceRecovery());
             verifier = started;
             started.getVerified().thenRun(() -> {
                 if (verifier == started) {
@@ -120,7 +123,10 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void startServing(long term) {
-        LOG.info("Serving metadata version {} in term {}", runtime.store().getState().getVersion(), term);
+        LOG.info(
+                "Serving metadata version {} in term {}",
+                runtime.store().getState().getVersion(),
+                term);
         verifier = null;
         leader = new ServingLeader(config, runtime, workers, blobServer);
         publisher.setAvailable(true);
@@ -128,8 +134,14 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void announce(long term, boolean serving) {
-        announcement = LeaderAnnouncement.newBuilder().setAnnouncementId(announcement.getAnnouncementId() + 1).setTerm(term).setLeading(term != 0).setServing(serving).build();
-        workers.getConnectedWorkers().forEach(worker -> worker.connection().send(MetadataMessages.ANNOUNCE_LEADER, announcement));
+        announcement = LeaderAnnouncement.newBuilder()
+                .setAnnouncementId(announcement.getAnnouncementId() + 1)
+                .setTerm(term)
+                .setLeading(term != 0)
+                .setServing(serving)
+                .build();
+        workers.getConnectedWorkers()
+                .forEach(worker -> worker.connection().send(MetadataMessages.ANNOUNCE_LEADER, announcement));
     }
 
     private void handleReport(InboundMessage message) {

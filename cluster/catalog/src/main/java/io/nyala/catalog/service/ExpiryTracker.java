@@ -40,7 +40,8 @@ final class ExpiryTracker {
             retirementSamples.add(new Sample(clock.getNanos(), retirements.lastKey()));
         }
         return retirementSamples.stream()
-                .takeWhile(sample -> clock.getNanos() - sample.nanos() >= config.deletionGracePeriod().toNanos())
+                .takeWhile(sample -> clock.getNanos() - sample.nanos()
+                        >= config.deletionGracePeriod().toNanos())
                 .mapToLong(Sample::version)
                 .max();
     }
@@ -52,7 +53,8 @@ final class ExpiryTracker {
         state.getOpenWrites().forEach((writeId, coordinator) -> {
             long ageNanos = clock.getNanos() - firstSeenNanosByWriteId.computeIfAbsent(writeId, _ -> clock.getNanos());
             WorkerRegistry.Worker worker = workers.findWorker(coordinator.name());
-            if (ageNanos >= config.writeTimeout().toNanos() || (worker != null && worker.report().getStartIncarnation() > coordinator.incarnation())) {
+            if (ageNanos >= config.writeTimeout().toNanos()
+                    || (worker != null && worker.report().getStartIncarnation() > coordinator.incarnation())) {
                 writeIds.add(writeId);
             }
         });

@@ -1,5 +1,7 @@
 package io.nyala.catalog.service;
 
+import io.nyala.catalog.proto.AdoptionStep;
+import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.codec.Blob;
@@ -48,7 +50,9 @@ final class LogVerifier {
     static boolean isContradictedBy(CatalogStore store, LogPosition position) {
         MetadataState state = store.getState();
         return LogPositions.isBehind(state, position)
-                || (position.getEpoch() == state.getEpoch() && store.findChainHash(position.getVersion()).orElse(position.getChainHash()) != position.getChainHash());
+                || (position.getEpoch() == state.getEpoch()
+                        && store.findChainHash(position.getVersion()).orElse(position.getChainHash())
+                                != position.getChainHash());
     }
 
     /** Completes on the scheduler. */
@@ -65,34 +69,57 @@ final class LogVerifier {
         WitnessSurvey survey = WitnessSurvey.evaluateReports(state, workers, announcementId);
         WorkerRegistry.Worker highest = survey.highestWorker();
         boolean waitedLong = workers.getTicksSinceReset() >= QUORUM_WAIT_TICK_COUNT;
-        if (highest != null && isContradictedBy(runtime.store(), highest.report().getApplied())) {
-            LOG.warn("The catalog at version {} lacks commits that {} has at version {}; recovering from that worker", state.getVersion(), highest.getName(), highest.report().getApplied().getVersion());
-            runStep(new BlobClient(runtime.transport(), highest.getAddress(), runtime.backgroundExecutor()).fetchState(state, _ -> {}).thenCompose(newState -> adoptState(state, newState)));
+        if (highest != null
+                && isContradictedBy(runtime.store(), highest.report().getApplied())) {
+            LOG.warn(
+                    "The catalog at version {} lacks commits that {} has at version {}; recovering from that worker",
+                    state.getVersion(),
+                    highest.getName(),
+                    highest.report().getApplied().getVersion());
+            runStep(new BlobClient(runtime.transport(), highest.getAddress(), runtime.backgroundExecutor())
+                    .fetchState(state, _ -> {})
+                    .thenCompose(newState -> adoptState(state, newState)));
         } else if (state.getVersion() == 0 && runtime.seed() != null) {
             seeded = true;
             runStep(adoptState(state, runtime.seed()));
         } else if (survey.hasQuorum(waitedLong) || (forceRecovery && waitedLong && state.getVersion() > 0)) {
-            runStep(runtime.log().appendOperations(List.of(new Operation.BeginEpoch())).thenRunAsync(() -> verified.complete(null), runtime.transport().getScheduler()));
+            runStep(runtime.log()
+                    .appendOperations(List.of(new Operation.BeginEpoch()))
+                    .thenRunAsync(
+                            () -> verified.complete(null), runtime.transport().getScheduler()));
         } else if (state.getVersion() > 0 && survey.witnessNames().isEmpty() && (seeded || waitedLong)) {
             verified.complete(null);
-        } else if (state.getVersion() > 0 && waitedLong && (seeded || runtime.log().isTrusted())) {
-            LOG.warn("Serving from the replicas' own logs, since only {} of the witnesses {} have reported", survey.replyCount(), survey.witnessNames());
+        } else if (state.getVersion() > 0
+                && waitedLong
+                && (seeded || runtime.log().isTrusted())) {
+            LOG.warn(
+                    "Serving from the replicas' own logs, since only {} of the witnesses {} have reported",
+                    survey.replyCount(),
+                    survey.witnessNames());
             verified.complete(null);
         } else if (workers.getTicksSinceReset() - lastWarningTick >= WARNING_TICK_COUNT) {
             lastWarningTick = workers.getTicksSinceReset();
-            LOG.warn("Not serving at version {}: the disk may be outdated or was never bootstrapped, and only {} of the witnesses {} have reported", state.getVersion(), survey.replyCount(), survey.witnessNames());
+            LOG.warn(
+                    "Not serving at version {}: the disk may be outdated or was never bootstrapped, and only {} of the witnesses {} have reported",
+                    state.getVersion(),
+                    survey.replyCount(),
+                    survey.witnessNames());
         }
     }
 
     private void runStep(CompletableFuture<?> step) {
         runningStep = step;
-        step.whenCompleteAsync((_, error) -> {
-            if (error == null) {
-                advance();
-            } else {
-                LOG.warn("A step of verifying the catalog failed, and will be repeated: {}", NyalaException.from(error).getMessage());
-            }
-        }, runtime.transport().getScheduler());
+        step.whenCompleteAsync(
+                (_, error) -> {
+                    if (error == null) {
+                        advance();
+                    } else {
+                        LOG.warn(
+                                "A step of verifying the catalog failed, and will be repeated: {}",
+                                NyalaException.from(error).getMessage());
+                    }
+                },
+                runtime.transport().getScheduler());
     }
 
     private CompletableFuture<?> adoptState(MetadataState base, MetadataState newState) {
@@ -111,8 +138,11 @@ final class LogVerifier {
         steps.getLast().setRoot(StateCodec.encodeRoot(newState));
         CompletableFuture<?> appended = CompletableFuture.completedFuture(null);
         for (AdoptionStep.Builder step : steps) {
-            appended = appended.thenCompose(_ -> runtime.log().appendEntry(CatalogEntry.newBuilder()
-                    .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION).setAdoption(step.setBaseChainHash(base.getChainHash())).build()));
+            appended = appended.thenCompose(_ -> runtime.log()
+                    .appendEntry(CatalogEntry.newBuilder()
+                            .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
+                            .setAdoption(step.setBaseChainHash(base.getChainHash()))
+                            .build()));
         }
         return appended;
     }

@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.proto.CommitRequest;
@@ -23,11 +24,16 @@ public interface ReplicatedLog {
     boolean isTrusted();
 
     default CompletableFuture<CommitResponse> appendCommit(CommitRequest request) {
-        return appendEntry(CatalogEntry.newBuilder().setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION).setCommit(request.toByteString()).build());
+        return appendEntry(CatalogEntry.newBuilder()
+                .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
+                .setCommit(request.toByteString())
+                .build());
     }
 
     /** Commits bookkeeping that is harmless to apply twice. */
     default CompletableFuture<CommitResponse> appendOperations(List<? extends Change> operations) {
-        return appendCommit(CommitRequest.newBuilder().setChanges(ChangeWriter.encodeChanges(operations)).build());
+        return appendCommit(CommitRequest.newBuilder()
+                .setChanges(ChangeWriter.encodeChanges(operations))
+                .build());
     }
 }

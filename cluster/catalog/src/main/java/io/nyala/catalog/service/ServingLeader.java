@@ -49,26 +49,38 @@ final class ServingLeader {
     }
 
     static CommitResponse createRefusal(String reason) {
-        return CommitResponse.newBuilder().setOutcome(CommitResponse.Outcome.OUTCOME_REFUSED).setMessage(reason).build();
+        return CommitResponse.newBuilder()
+                .setOutcome(CommitResponse.Outcome.OUTCOME_REFUSED)
+                .setMessage(reason)
+                .build();
     }
 
     CompletableFuture<CommitResponse> commit(CommitRequest request) {
         MetadataState state = runtime.store().getState();
         if (request.getSync() && !syncTracker.isMajorityResponsive(state) && !removesWorkers(request)) {
-            return CompletableFuture.completedFuture(createRefusal("the catalog cannot reach a majority of the witnesses " + state.getWitnessNames() + ", which sync_mode requires"));
+            return CompletableFuture.completedFuture(
+                    createRefusal("the catalog cannot reach a majority of the witnesses " + state.getWitnessNames()
+                            + ", which sync_mode requires"));
         }
         return stager.stageRequest(request)
                 .thenCompose(_ -> runtime.log().appendCommit(request))
-                .thenComposeAsync(response -> {
-                    boolean needsWitnesses = request.getSync() && response.getOutcome() != CommitResponse.Outcome.OUTCOME_REJECTED;
-                    return needsWitnesses ? waitUntilVisible(request, response.getVersion()).thenApply(_ -> response) : CompletableFuture.completedFuture(response);
-                }, scheduler);
+                .thenComposeAsync(
+                        response -> {
+                            boolean needsWitnesses = request.getSync()
+                                    && response.getOutcome() != CommitResponse.Outcome.OUTCOME_REJECTED;
+                            return needsWitnesses
+                                    ? waitUntilVisible(request, response.getVersion())
+                                            .thenApply(_ -> response)
+                                    : CompletableFuture.completedFuture(response);
+                        },
+                        scheduler);
     }
 
     /** @param workerChanged whether the report is the first of its process, or the first since it caught up */
     void handleReport(boolean workerChanged) {
         syncTracker.releaseWaiters();
-        if (workerChanged || !runtime.store().getState().getWitnesses().previousNames().isEmpty()) {
+        if (workerChanged
+                || !runtime.store().getState().getWitnesses().previousNames().isEmpty()) {
             updateWitnesses();
         }
     }
@@ -81,10 +93,15 @@ final class ServingLeader {
             OptionalLong purgeVersion = expiryTracker.findPurgeVersion(state);
             List<Long> writeIds = expiryTracker.findAbandonedWrites(state, workers);
             if (purgeVersion.isPresent()) {
-                runningExpiry = runtime.log().appendOperations(List.of(new Operation.PurgeRetired(purgeVersion.getAsLong())));
+                runningExpiry =
+                        runtime.log().appendOperations(List.of(new Operation.PurgeRetired(purgeVersion.getAsLong())));
             }
             if (!writeIds.isEmpty()) {
-                runningExpiry = runtime.log().appendCommit(CommitRequest.newBuilder().setChanges(ChangeWriter.encodeChanges(List.of())).addAllWriteIds(writeIds).build());
+                runningExpiry = runtime.log()
+                        .appendCommit(CommitRequest.newBuilder()
+                                .setChanges(ChangeWriter.encodeChanges(List.of()))
+                                .addAllWriteIds(writeIds)
+                                .build());
             }
         }
     }
@@ -99,7 +116,8 @@ final class ServingLeader {
             return CompletableFuture.failedFuture(createStoppedError());
         }
         // Removals must be able to succeed one after another until they restore a majority.
-        boolean awaitsFurtherRemovals = !syncTracker.isMajorityResponsive(runtime.store().getState()) && removesWorkers(request);
+        boolean awaitsFurtherRemovals =
+                !syncTracker.isMajorityResponsive(runtime.store().getState()) && removesWorkers(request);
         return awaitsFurtherRemovals ? CompletableFuture.completedFuture(null) : syncTracker.waitUntilVisible(version);
     }
 
@@ -116,7 +134,9 @@ final class ServingLeader {
             return;
         }
         List<String> names = WitnessPlanner.chooseWitnesses(state, workers);
-        if (!names.equals(witnesses.names()) && (syncTracker.isMajorityResponsive(state) || !runtime.rules().contains(FenceRule.OLD_SET_CONFIRMS_CHANGE))) {
+        if (!names.equals(witnesses.names())
+                && (syncTracker.isMajorityResponsive(state)
+                        || !runtime.rules().contains(FenceRule.OLD_SET_CONFIRMS_CHANGE))) {
             LOG.info("Changing the witnesses from {} to {}", witnesses.names(), names);
             changeWitnesses(new Operation.SetWitnesses(names));
         }
@@ -130,10 +150,13 @@ final class ServingLeader {
     private static boolean removesWorkers(CommitRequest request) {
         return request.getChanges().size() <= Delta.MAX_INLINE_MANIFEST_BYTES
                 && request.getWriteIdsCount() == 0
-                && ChangeReader.decodeChanges(request.getChanges()).stream().allMatch(Change.SetWorkerLifecycle.class::isInstance);
+                && ChangeReader.decodeChanges(request.getChanges()).stream()
+                        .allMatch(Change.SetWorkerLifecycle.class::isInstance);
     }
 
     private static NyalaException createStoppedError() {
-        return new NyalaException(SqlState.CONNECTION_FAILURE, "the catalog replica stopped serving before the witnesses had applied the commit");
+        return new NyalaException(
+                SqlState.CONNECTION_FAILURE,
+                "the catalog replica stopped serving before the witnesses had applied the commit");
     }
 }

@@ -39,14 +39,19 @@ final class SyncTracker {
     /** Whether a sync commit could be acknowledged now. */
     boolean isMajorityResponsive(MetadataState state) {
         WitnessSet witnesses = state.getWitnesses();
-        return Stream.of(witnesses.names(), witnesses.previousNames()).allMatch(names -> names.isEmpty()
-                || names.stream().filter(name -> workers.isResponsive(name) || isGone(state, name)).count() >= WitnessSet.getMajority(names));
+        return Stream.of(witnesses.names(), witnesses.previousNames())
+                .allMatch(names -> names.isEmpty()
+                        || names.stream()
+                                        .filter(name -> workers.isResponsive(name) || isGone(state, name))
+                                        .count()
+                                >= WitnessSet.getMajority(names));
     }
 
     /** Whether a majority of the previous witnesses, if there are any, has applied the change of the set. */
     boolean isChangeApplied(MetadataState state) {
         WitnessSet witnesses = state.getWitnesses();
-        return getMajorityVersion(state, witnesses.previousNames()) >= witnesses.sinceVersion() || !rules.contains(FenceRule.OLD_SET_CONFIRMS_CHANGE);
+        return getMajorityVersion(state, witnesses.previousNames()) >= witnesses.sinceVersion()
+                || !rules.contains(FenceRule.OLD_SET_CONFIRMS_CHANGE);
     }
 
     /** Call after every report, tick and version. */
@@ -60,7 +65,9 @@ final class SyncTracker {
             visibleVersion = state.getVersion();
         } else if (isChangeApplied(state)) {
             // Versions before the change are covered by the old majority that has applied the change itself.
-            visibleVersion = Math.max(visibleVersion, Math.max(witnesses.sinceVersion() - 1, getMajorityVersion(state, witnesses.names())));
+            visibleVersion = Math.max(
+                    visibleVersion,
+                    Math.max(witnesses.sinceVersion() - 1, getMajorityVersion(state, witnesses.names())));
         } else {
             visibleVersion = Math.max(visibleVersion, getMajorityVersion(state, witnesses.previousNames()));
         }
@@ -76,7 +83,10 @@ final class SyncTracker {
 
     /** With no witnesses every query reads the catalog itself, so every committed version is visible. */
     private long getMajorityVersion(MetadataState state, List<String> names) {
-        long[] versions = names.stream().mapToLong(name -> Math.min(state.getVersion(), getDurableVersion(state, name))).sorted().toArray();
+        long[] versions = names.stream()
+                .mapToLong(name -> Math.min(state.getVersion(), getDurableVersion(state, name)))
+                .sorted()
+                .toArray();
         return names.isEmpty() ? state.getVersion() : versions[names.size() - WitnessSet.getMajority(names)];
     }
 
@@ -90,7 +100,9 @@ final class SyncTracker {
             return 0;
         }
         LogPosition durable = worker.report().getDurable();
-        return store.findChainHash(durable.getVersion()).equals(OptionalLong.of(durable.getChainHash())) ? durable.getVersion() : 0;
+        return store.findChainHash(durable.getVersion()).equals(OptionalLong.of(durable.getChainHash()))
+                ? durable.getVersion()
+                : 0;
     }
 
     /** A removed worker that has stopped never answers a poll again, so no read quorum can rely on it. */

@@ -19,8 +19,10 @@ final class WitnessPlanner {
     /** Returns the current names if no change is called for. */
     static List<String> chooseWitnesses(MetadataState state, WorkerRegistry workers) {
         List<String> current = state.getWitnessNames();
-        List<String> active = current.stream().filter(name -> isActive(state, name)).toList();
-        List<String> candidates = new ArrayList<>(active.stream().filter(name -> !workers.isLost(name)).toList());
+        List<String> active =
+                current.stream().filter(name -> isActive(state, name)).toList();
+        List<String> candidates = new ArrayList<>(
+                active.stream().filter(name -> !workers.isLost(name)).toList());
         workers.getConnectedWorkers()
                 .filter(worker -> worker.report().getCaughtUp() && workers.isResponsive(worker.getName()))
                 .map(WorkerRegistry.Worker::getName)
@@ -30,7 +32,8 @@ final class WitnessPlanner {
         Set<String> racks = new HashSet<>();
         for (String name : candidates) {
             WorkerRegistry.Worker worker = workers.findWorker(name);
-            if (chosen.size() < TARGET_COUNT && (worker == null || racks.add(worker.report().getRack()))) {
+            if (chosen.size() < TARGET_COUNT
+                    && (worker == null || racks.add(worker.report().getRack()))) {
                 chosen.add(name);
             }
         }

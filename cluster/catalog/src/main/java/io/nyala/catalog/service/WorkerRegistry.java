@@ -48,11 +48,14 @@ final class WorkerRegistry {
     }
 
     /** Returns the worker's previous entry. */
-    @Nullable Worker recordReport(Connection connection, WorkerReport report) {
-        return workers.put(connection.getPeer().name(), new Worker(connection.getPeer(), connection, report, tickCount));
+    @Nullable
+    Worker recordReport(Connection connection, WorkerReport report) {
+        return workers.put(
+                connection.getPeer().name(), new Worker(connection.getPeer(), connection, report, tickCount));
     }
 
-    @Nullable Worker findWorker(String name) {
+    @Nullable
+    Worker findWorker(String name) {
         return workers.get(name);
     }
 
@@ -67,7 +70,9 @@ final class WorkerRegistry {
 
     boolean isResponsive(String name) {
         Worker worker = workers.get(name);
-        return worker != null && worker.connection().isOpen() && tickCount - worker.reportTick() < UNRESPONSIVE_TICK_COUNT;
+        return worker != null
+                && worker.connection().isOpen()
+                && tickCount - worker.reportTick() < UNRESPONSIVE_TICK_COUNT;
     }
 
     /** Whether the worker has been silent for longer than a restart takes. */

@@ -31,8 +31,11 @@ public final class CatalogImage {
         List<Blob> blobs = PackFile.open(file).readBlobs();
         Map<BlobId, Blob> blobsById = Blob.indexBlobs(blobs);
         BinaryReader index = new BinaryReader(blobs.get(1).getContent());
-        Map<Integer, Blob> sketches = index.readMap(index::readInt, () -> Blob.requireBlob(blobsById, index.readBlobId()));
-        return new CatalogImage(StateCodec.decodeRoot(blobs.getFirst().getBytes(), blobsById), new SketchStore(TreePMap.from(sketches)));
+        Map<Integer, Blob> sketches =
+                index.readMap(index::readInt, () -> Blob.requireBlob(blobsById, index.readBlobId()));
+        return new CatalogImage(
+                StateCodec.decodeRoot(blobs.getFirst().getBytes(), blobsById),
+                new SketchStore(TreePMap.from(sketches)));
     }
 
     /** Writes a StateArchive whose second blob is the index of the sketches, and moves all blobs off the heap. */
@@ -42,7 +45,9 @@ public final class CatalogImage {
         List<Blob> references = new ArrayList<>(sketches.sketchesByTableId().values());
         state.forEachBlob(references::add);
         Map<BlobId, Blob> distinctBlobs = Blob.indexBlobs(references);
-        List<Blob> blobs = new ArrayList<>(List.of(new Blob(StateCodec.encodeRoot(state)), new Blob(new BinaryWriter().writeFields(sketchIds).toBytes())));
+        List<Blob> blobs = new ArrayList<>(List.of(
+                new Blob(StateCodec.encodeRoot(state)),
+                new Blob(new BinaryWriter().writeFields(sketchIds).toBytes())));
         blobs.addAll(distinctBlobs.values());
         PackFile.write(file, blobs);
         references.forEach(blob -> blob.moveTo(Blob.requireBlob(distinctBlobs, blob.getId())));

@@ -2,6 +2,8 @@ package io.nyala.catalog.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.nyala.catalog.proto.AdoptionStep;
+import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.codec.Blob;
@@ -71,13 +73,16 @@ public final class CatalogStore implements TopicSource {
 
     public CommitResponse applyEntry(CatalogEntry entry) throws InvalidProtocolBufferException {
         if (entry.getFormatVersion() != ENTRY_FORMAT_VERSION) {
-            throw new InvalidProtocolBufferException("a catalog log entry has format version " + entry.getFormatVersion() + ", but this release reads version " + ENTRY_FORMAT_VERSION);
+            throw new InvalidProtocolBufferException("a catalog log entry has format version "
+                    + entry.getFormatVersion() + ", but this release reads version " + ENTRY_FORMAT_VERSION);
         }
         if (entry.hasAdoption()) {
             applyAdoptionStep(entry.getAdoption());
             return CommitResponse.getDefaultInstance();
         }
-        CommitProcessor.Outcome outcome = new CommitProcessor(image.state, image.sketches, CommitRequest.parseFrom(entry.getCommit())).processCommit();
+        CommitProcessor.Outcome outcome = new CommitProcessor(
+                        image.state, image.sketches, CommitRequest.parseFrom(entry.getCommit()))
+                .processCommit();
         MetadataEditor.Result version = outcome.version();
         if (version != null) {
             adoptedBlobs.clear();
@@ -94,7 +99,9 @@ public final class CatalogStore implements TopicSource {
     public synchronized OptionalLong findChainHash(long version) {
         return version == image.state.getVersion()
                 ? OptionalLong.of(image.state.getChainHash())
-                : log.readDeltasAfter(version, 1).stream().mapToLong(Delta::readPreviousHash).findFirst();
+                : log.readDeltasAfter(version, 1).stream()
+                        .mapToLong(Delta::readPreviousHash)
+                        .findFirst();
     }
 
     @Override
@@ -121,7 +128,8 @@ public final class CatalogStore implements TopicSource {
         if (step.getBaseChainHash() != image.state.getChainHash()) {
             return;
         }
-        adoptedBlobs.putAll(Blob.indexBlobs(step.getBlobsList().stream().map(Blob::new).toList()));
+        adoptedBlobs.putAll(
+                Blob.indexBlobs(step.getBlobsList().stream().map(Blob::new).toList()));
         if (!step.getRoot().isEmpty()) {
             adoptedBlobs.putAll(image.state.indexBlobs());
             MetadataState state = StateCodec.decodeRoot(step.getRoot(), adoptedBlobs);

@@ -39,7 +39,9 @@ final class CommitProcessor {
 
     Outcome processCommit() {
         try {
-            return findEarlierOutcome().map(response -> new Outcome(response, null, baseSketches)).orElseGet(this::applyChanges);
+            return findEarlierOutcome()
+                    .map(response -> new Outcome(response, null, baseSketches))
+                    .orElseGet(this::applyChanges);
         } catch (RuntimeException e) {
             NyalaException error = NyalaException.from(e);
             if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -59,14 +61,23 @@ final class CommitProcessor {
             return Optional.empty();
         }
         if (request.getRetry() && !base.remembersCommitsAfter(request.getSenderVersion())) {
-            throw new NyalaException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the commit was first sent at metadata version " + request.getSenderVersion() + ", which is too old to tell whether it took effect");
+            throw new NyalaException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "the commit was first sent at metadata version " + request.getSenderVersion()
+                            + ", which is too old to tell whether it took effect");
         }
         OptionalLong version = base.findCommitVersion(request.getCommitId(), request.getSenderVersion());
         if (version.isPresent()) {
-            return Optional.of(createResponse(CommitResponse.Outcome.OUTCOME_APPLIED).setVersion(version.getAsLong()).build());
+            return Optional.of(createResponse(CommitResponse.Outcome.OUTCOME_APPLIED)
+                    .setVersion(version.getAsLong())
+                    .build());
         }
-        return base.findCommitVersion(-request.getCommitId(), request.getSenderVersion()).isPresent()
-                ? Optional.of(createRejection(new NyalaException(SqlState.SERIALIZATION_FAILURE, "the commit was rejected during a failover of the catalog service")).build())
+        return base.findCommitVersion(-request.getCommitId(), request.getSenderVersion())
+                        .isPresent()
+                ? Optional.of(createRejection(new NyalaException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "the commit was rejected during a failover of the catalog service"))
+                        .build())
                 : Optional.empty();
     }
 
@@ -76,7 +87,9 @@ final class CommitProcessor {
         if (changes.isEmpty()) {
             return finishUnapplied(editor, createResponse(CommitResponse.Outcome.OUTCOME_APPLIED));
         }
-        if (changes.stream().anyMatch(change -> change instanceof Change.RecordLabel label && base.hasLabel(label.tableId(), label.label()))) {
+        if (changes.stream()
+                .anyMatch(change ->
+                        change instanceof Change.RecordLabel label && base.hasLabel(label.tableId(), label.label()))) {
             return finishUnapplied(editor, createResponse(CommitResponse.Outcome.OUTCOME_DUPLICATE_LABEL));
         }
         SketchStore sketches = baseSketches;
@@ -91,18 +104,29 @@ final class CommitProcessor {
             editor.applyChange(new Operation.RecordCommitId(request.getCommitId()));
         }
         MetadataEditor.Result version = editor.finish();
-        return new Outcome(createResponse(CommitResponse.Outcome.OUTCOME_APPLIED).setVersion(version.state().getVersion()).build(), version, sketches);
+        return new Outcome(
+                createResponse(CommitResponse.Outcome.OUTCOME_APPLIED)
+                        .setVersion(version.state().getVersion())
+                        .build(),
+                version,
+                sketches);
     }
 
     /** Aborts the request's writes that are still open. */
     private Outcome finishUnapplied(MetadataEditor editor, CommitResponse.Builder response) {
-        request.getWriteIdsList().stream().distinct().filter(base.getOpenWrites()::containsKey)
+        request.getWriteIdsList().stream()
+                .distinct()
+                .filter(base.getOpenWrites()::containsKey)
                 .forEach(writeId -> editor.applyChange(new Operation.CloseWrite(writeId)));
         return new Outcome(response.build(), editor.getOperations().isEmpty() ? null : editor.finish(), baseSketches);
     }
 
     private CommitResponse.Builder createResponse(CommitResponse.Outcome outcome) {
-        return CommitResponse.newBuilder().setOutcome(outcome).setVersion(base.getVersion()).setFirstObjectId(base.getNextObjectId()).setFirstWriteId(base.getNextWriteId());
+        return CommitResponse.newBuilder()
+                .setOutcome(outcome)
+                .setVersion(base.getVersion())
+                .setFirstObjectId(base.getNextObjectId())
+                .setFirstWriteId(base.getNextWriteId());
     }
 
     private CommitResponse.Builder createRejection(NyalaException error) {

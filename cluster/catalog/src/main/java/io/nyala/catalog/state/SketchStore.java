@@ -40,7 +40,8 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
     SketchStore recordChange(Change change, MetadataEditor editor) {
         return switch (change) {
             case Change.AddFiles add -> recordFiles(add.tableId(), add.files(), add.statistics(), editor);
-            case Change.OverwritePartitions overwrite -> recordFiles(overwrite.tableId(), overwrite.files(), overwrite.statistics(), editor);
+            case Change.OverwritePartitions overwrite ->
+                recordFiles(overwrite.tableId(), overwrite.files(), overwrite.statistics(), editor);
             case Change.DropRelation drop -> new SketchStore(sketchesByTableId.minus(drop.relationId()));
             case Change.DropSchema _ -> retainTables(editor.getState());
             default -> this;
@@ -48,14 +49,18 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
     }
 
     SketchStore retainTables(MetadataState state) {
-        return new SketchStore(sketchesByTableId.minusAll(sketchesByTableId.keySet().stream().filter(tableId -> state.findTable(tableId).isEmpty()).toList()));
+        return new SketchStore(sketchesByTableId.minusAll(sketchesByTableId.keySet().stream()
+                .filter(tableId -> state.findTable(tableId).isEmpty())
+                .toList()));
     }
 
     private SketchStore recordFiles(int tableId, List<NewFile> files, WriteStatistics written, MetadataEditor editor) {
         TableMetadata table = editor.getState().findTable(tableId).orElseThrow();
         Blob stored = sketchesByTableId.get(tableId);
         boolean replacesAllFiles = table.getStatistics().fileCount() == files.size();
-        WriteStatistics earlier = stored == null || replacesAllFiles ? WriteStatistics.EMPTY : FileCodec.decodeStatistics(stored.getBytes());
+        WriteStatistics earlier = stored == null || replacesAllFiles
+                ? WriteStatistics.EMPTY
+                : FileCodec.decodeStatistics(stored.getBytes());
         Map<Integer, ColumnSketch> added = new HashMap<>(written.sketchesByColumnId());
         added.putAll(sketchPartitionKey(table.getPartitionKey(), files));
         Map<Integer, ColumnSketch> merged = new HashMap<>();
@@ -68,7 +73,8 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
                     .ifPresent(sketch -> {
                         merged.put(column.id(), sketch);
                         ColumnStatistics summary = sketch.toStatistics();
-                        if (differsMaterially(table.getStatistics().columnsById().get(column.id()), summary)) {
+                        if (differsMaterially(
+                                table.getStatistics().columnsById().get(column.id()), summary)) {
                             changedSummaries.put(column.id(), summary);
                         }
                     });
@@ -76,13 +82,15 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
         if (!changedSummaries.isEmpty()) {
             editor.applyChange(new Operation.SetStatistics(tableId, changedSummaries));
         }
-        return new SketchStore(sketchesByTableId.plus(tableId, new Blob(FileCodec.encodeStatistics(new WriteStatistics(merged)))));
+        return new SketchStore(
+                sketchesByTableId.plus(tableId, new Blob(FileCodec.encodeStatistics(new WriteStatistics(merged)))));
     }
 
     private static Map<Integer, ColumnSketch> sketchPartitionKey(List<Column> partitionKey, List<NewFile> files) {
         StatisticsCollector collector = new StatisticsCollector(partitionKey);
         for (int keyIndex = 0; keyIndex < partitionKey.size(); keyIndex++) {
-            VectorBuilder values = VectorBuilder.create(partitionKey.get(keyIndex).type(), files.size());
+            VectorBuilder values =
+                    VectorBuilder.create(partitionKey.get(keyIndex).type(), files.size());
             for (NewFile file : files) {
                 values.appendValue(file.partitionValues().get(keyIndex));
             }
@@ -92,15 +100,23 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
     }
 
     private static ColumnSketch normalizeBounds(ColumnSketch sketch, DataType type) {
-        return new ColumnSketch(sketch.rowCount(), sketch.nullCount(), normalizeBound(sketch.minimum(), type), normalizeBound(sketch.maximum(), type), sketch.distinctSketch());
+        return new ColumnSketch(
+                sketch.rowCount(),
+                sketch.nullCount(),
+                normalizeBound(sketch.minimum(), type),
+                normalizeBound(sketch.maximum(), type),
+                sketch.distinctSketch());
     }
 
     /** Converts a bound from before a widening of the column, shortens text, and drops the unbounded kinds of value. */
     private static @Nullable Object normalizeBound(@Nullable Object bound, DataType type) {
         return switch (bound) {
             case Long number when type.kind().isFloatingPoint() -> number.doubleValue();
-            case Long number when type.isFixedNumeric() -> BigDecimal.valueOf(number).setScale(type.scale());
-            case String text when text.codePointCount(0, text.length()) > MAX_BOUND_LENGTH -> text.substring(0, text.offsetByCodePoints(0, MAX_BOUND_LENGTH));
+            case Long number
+            when type.isFixedNumeric() -> BigDecimal.valueOf(number).setScale(type.scale());
+            case String text
+            when text.codePointCount(0, text.length()) > MAX_BOUND_LENGTH ->
+                text.substring(0, text.offsetByCodePoints(0, MAX_BOUND_LENGTH));
             case ByteString _, List<?> _ -> null;
             case null, default -> bound;
         };
@@ -109,13 +125,17 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
     private static boolean differsMaterially(@Nullable ColumnStatistics published, ColumnStatistics current) {
         if (published == null
                 || (published.minimum() == null) != (current.minimum() == null)
-                || Math.abs(current.distinctCount() - published.distinctCount()) > MATERIAL_RATIO * published.distinctCount()
+                || Math.abs(current.distinctCount() - published.distinctCount())
+                        > MATERIAL_RATIO * published.distinctCount()
                 || Math.abs(current.nullFraction() - published.nullFraction()) > MATERIAL_NULL_FRACTION) {
             return true;
         }
-        return published.minimum() instanceof Number oldMinimum && published.maximum() instanceof Number oldMaximum
-                && current.minimum() instanceof Number newMinimum && current.maximum() instanceof Number newMaximum
-                && Math.abs(newMinimum.doubleValue() - oldMinimum.doubleValue()) + Math.abs(newMaximum.doubleValue() - oldMaximum.doubleValue())
+        return published.minimum() instanceof Number oldMinimum
+                && published.maximum() instanceof Number oldMaximum
+                && current.minimum() instanceof Number newMinimum
+                && current.maximum() instanceof Number newMaximum
+                && Math.abs(newMinimum.doubleValue() - oldMinimum.doubleValue())
+                                + Math.abs(newMaximum.doubleValue() - oldMaximum.doubleValue())
                         > MATERIAL_RATIO / 4 * (oldMaximum.doubleValue() - oldMinimum.doubleValue());
     }
 }

@@ -145,9 +145,11 @@ public final class BinaryReader {
         return new Role(readInt(), readString(), readBoolean(), readBoolean(), (String) readValue(), readInts());
     }
 
-    public NodeIdentity readNodeIdentity() { return new NodeIdentity(readString(), readLong()); }
+    public NodeIdentity readNodeIdentity() {
+        return new NodeIdentity(readString(), readLong());
+    }
 
-public Grant readGrant() {
+    public Grant readGrant() {
         return new Grant(readInt(), readEnum(Privilege.class));
     }
 

@@ -95,7 +95,7 @@ public final class BinaryWriter {
                         .writeValue(role.scramVerifier())
                         .writeFields(role.memberOfIds());
             case NodeIdentity identity -> writeFields(identity.name(), identity.incarnation());
-case Grant grant -> writeFields(grant.granteeId(), grant.privilege());
+            case Grant grant -> writeFields(grant.granteeId(), grant.privilege());
             case ColumnStatistics statistics ->
                 writeFields(statistics.distinctCount(), Float.floatToIntBits((float) statistics.nullFraction()))
                         .writeValue(statistics.minimum())

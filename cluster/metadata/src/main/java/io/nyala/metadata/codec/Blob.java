@@ -29,19 +29,21 @@ public final class Blob {
     }
 
     public static Map<BlobId, Blob> indexBlobs(Collection<Blob> blobs) {
-Map<BlobId, Blob> blobsById = new LinkedHashMap<>();
-blobs.forEach(blob -> blobsById.put(blob.getId(), blob));
-return blobsById;
-}
+        Map<BlobId, Blob> blobsById = new LinkedHashMap<>();
+        blobs.forEach(blob -> blobsById.put(blob.getId(), blob));
+        return blobsById;
+    }
 
-/** Returns the blob with blobId, which blobsById must contain. */
-public static Blob requireBlob(Map<BlobId, Blob> blobsById, BlobId blobId) {
-Blob blob = blobsById.get(blobId);
-if (blob == null) { throw new NyalaException(SqlState.DATA_CORRUPTED, "metadata blob " + blobId + " is missing"); }
-return blob;
-}
+    /** Returns the blob with blobId, which blobsById must contain. */
+    public static Blob requireBlob(Map<BlobId, Blob> blobsById, BlobId blobId) {
+        Blob blob = blobsById.get(blobId);
+        if (blob == null) {
+            throw new NyalaException(SqlState.DATA_CORRUPTED, "metadata blob " + blobId + " is missing");
+        }
+        return blob;
+    }
 
-/** Hashes the content on first use, since most blobs are replaced before they are ever stored. */
+    /** Hashes the content on first use, since most blobs are replaced before they are ever stored. */
     public BlobId getId() {
         BlobId knownId = id;
         if (knownId == null) {

@@ -108,18 +108,23 @@ final class FenceRound {
             finishPoll(target);
             return;
         }
-        environment.catchUpFromWitness(target.highestName, target.highestPosition).whenCompleteAsync((_, error) -> {
-            if (error == null) {
-                finishPoll(target);
-            } else {
-                failPoll(target);
-            }
-        }, scheduler);
+        environment
+                .catchUpFromWitness(target.highestName, target.highestPosition)
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            if (error == null) {
+                                finishPoll(target);
+                            } else {
+                                failPoll(target);
+                            }
+                        },
+                        scheduler);
     }
 
     private void finishPoll(Poll target) {
         WitnessSet witnesses = environment.getState().getWitnesses();
-        boolean sameSet = witnesses.sinceVersion() == target.witnesses.sinceVersion() && witnesses.names().equals(target.witnesses.names());
+        boolean sameSet = witnesses.sinceVersion() == target.witnesses.sinceVersion()
+                && witnesses.names().equals(target.witnesses.names());
         if (sameSet || !rules.contains(FenceRule.REPEAT_POLL_ON_NEW_SET)) {
             result.complete(null);
         } else if (!result.isDone()) {
@@ -140,15 +145,19 @@ final class FenceRound {
             return;
         }
         catalogReadStarted = true;
-        environment.catchUpFromCatalog().whenCompleteAsync((_, error) -> {
-            catalogError = error;
-            if (error == null) {
-                result.complete(null);
-            } else if (poll.state == PollState.AWAITING_CATALOG) {
-                catchUp(poll);
-            } else if (poll.state == PollState.FAILED) {
-                result.completeExceptionally(error);
-            }
-        }, scheduler);
+        environment
+                .catchUpFromCatalog()
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            catalogError = error;
+                            if (error == null) {
+                                result.complete(null);
+                            } else if (poll.state == PollState.AWAITING_CATALOG) {
+                                catchUp(poll);
+                            } else if (poll.state == PollState.FAILED) {
+                                result.completeExceptionally(error);
+                            }
+                        },
+                        scheduler);
     }
 }

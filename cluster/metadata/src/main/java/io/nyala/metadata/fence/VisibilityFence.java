@@ -90,17 +90,23 @@ public final class VisibilityFence {
             request.result.complete(state);
             return;
         }
-        environment.catchUpFromCatalog().whenCompleteAsync((_, error) -> {
-            MetadataState latestState = environment.getState();
-            if (latestState.getVersion() >= request.minVersion) {
-                request.result.complete(latestState);
-            } else if (error == null) {
-                request.result.completeExceptionally(new NyalaException(SqlState.INVALID_PARAMETER_VALUE,
-                        "metadata version %d does not exist: the catalog is at version %d".formatted(request.minVersion, latestState.getVersion())));
-            } else {
-                retryRequest(request);
-            }
-        }, scheduler);
+        environment
+                .catchUpFromCatalog()
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            MetadataState latestState = environment.getState();
+                            if (latestState.getVersion() >= request.minVersion) {
+                                request.result.complete(latestState);
+                            } else if (error == null) {
+                                request.result.completeExceptionally(new NyalaException(
+                                        SqlState.INVALID_PARAMETER_VALUE,
+                                        "metadata version %d does not exist: the catalog is at version %d"
+                                                .formatted(request.minVersion, latestState.getVersion())));
+                            } else {
+                                retryRequest(request);
+                            }
+                        },
+                        scheduler);
     }
 
     private void retryRequest(Request request) {
@@ -122,9 +128,16 @@ public final class VisibilityFence {
     private void finishUnfenced(Request request) {
         completeIfStaleAllowed(request);
         MetadataState state = environment.getState();
-        request.result.completeExceptionally(state.getVersion() < request.minVersion
-                ? new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this worker is at metadata version %d and cannot reach the catalog service to obtain version %d".formatted(state.getVersion(), request.minVersion))
-                : new NyalaException(SqlState.CANNOT_CONNECT_NOW, "cannot verify that this worker's metadata is current: neither a quorum of the witnesses " + state.getWitnessNames() + " nor the catalog service is reachable")
-                        .withHint("SET allow_stale_reads = on reads the last known metadata."));
+        request.result.completeExceptionally(
+                state.getVersion() < request.minVersion
+                        ? new NyalaException(
+                                SqlState.CANNOT_CONNECT_NOW,
+                                "this worker is at metadata version %d and cannot reach the catalog service to obtain version %d"
+                                        .formatted(state.getVersion(), request.minVersion))
+                        : new NyalaException(
+                                        SqlState.CANNOT_CONNECT_NOW,
+                                        "cannot verify that this worker's metadata is current: neither a quorum of the witnesses "
+                                                + state.getWitnessNames() + " nor the catalog service is reachable")
+                                .withHint("SET allow_stale_reads = on reads the last known metadata."));
     }
 }

@@ -47,28 +47,49 @@ public record BlobClient(RpcTransport transport, NodeAddress address, Executor e
         if (blobIds.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        BlobRequest request = encodeIds(blobIds.subList(0, Math.min(blobIds.size(), IDS_PER_REQUEST))).build();
-        return transport.getConnection(address, Lane.BULK)
+        BlobRequest request = encodeIds(blobIds.subList(0, Math.min(blobIds.size(), IDS_PER_REQUEST)))
+                .build();
+        return transport
+                .getConnection(address, Lane.BULK)
                 .request(MetadataMessages.FETCH_BLOBS, request, BlobResponse.parser(), REQUEST_TIMEOUT)
-                .thenComposeAsync(response -> {
-                    List<Blob> blobs = response.getContentsList().stream().map(Blob::new).toList();
-                    if (blobs.isEmpty() || !blobs.stream().map(Blob::getId).toList().equals(blobIds.subList(0, blobs.size()))) {
-                        throw new NyalaException(SqlState.DATA_CORRUPTED, "a metadata blob from " + address + " does not match its hash");
-                    }
-                    batchSink.accept(blobs);
-                    return fetchBlobs(blobIds.subList(blobs.size(), blobIds.size()), batchSink);
-                }, executor);
+                .thenComposeAsync(
+                        response -> {
+                            List<Blob> blobs = response.getContentsList().stream()
+                                    .map(Blob::new)
+                                    .toList();
+                            if (blobs.isEmpty()
+                                    || !blobs.stream()
+                                            .map(Blob::getId)
+                                            .toList()
+                                            .equals(blobIds.subList(0, blobs.size()))) {
+                                throw new NyalaException(
+                                        SqlState.DATA_CORRUPTED,
+                                        "a metadata blob from " + address + " does not match its hash");
+                            }
+                            batchSink.accept(blobs);
+                            return fetchBlobs(blobIds.subList(blobs.size(), blobIds.size()), batchSink);
+                        },
+                        executor);
     }
 
     /** Fetches the node's state, with only the blobs that base lacks. batchSink sees those blobs as they arrive. */
     public CompletableFuture<MetadataState> fetchState(MetadataState base, Consumer<List<Blob>> batchSink) {
-        return transport.getConnection(address, Lane.BULK)
+        return transport
+                .getConnection(address, Lane.BULK)
                 .request(MetadataMessages.FETCH_ROOT, Unpooled.EMPTY_BUFFER, Payloads::copyBytes, REQUEST_TIMEOUT)
-                .thenComposeAsync(root -> {
-                    Map<BlobId, Blob> blobs = base.indexBlobs();
-                    List<BlobId> missingIds = StateCodec.readBlobIds(root).stream().filter(blobId -> !blobs.containsKey(blobId)).distinct().toList();
-                    return fetchBlobs(missingIds, batchSink.andThen(batch -> batch.forEach(blob -> blobs.put(blob.getId(), blob))))
-                            .thenApply(_ -> StateCodec.decodeRoot(root, blobs));
-                }, executor);
+                .thenComposeAsync(
+                        root -> {
+                            Map<BlobId, Blob> blobs = base.indexBlobs();
+                            List<BlobId> missingIds = StateCodec.readBlobIds(root).stream()
+                                    .filter(blobId -> !blobs.containsKey(blobId))
+                                    .distinct()
+                                    .toList();
+                            return fetchBlobs(
+                                            missingIds,
+                                            batchSink.andThen(
+                                                    batch -> batch.forEach(blob -> blobs.put(blob.getId(), blob))))
+                                    .thenApply(_ -> StateCodec.decodeRoot(root, blobs));
+                        },
+                        executor);
     }
 }

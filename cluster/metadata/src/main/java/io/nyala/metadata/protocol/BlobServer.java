@@ -36,11 +36,13 @@ public final class BlobServer implements AutoCloseable {
     /** @param executor runs the requests, whose time grows with the state */
     public BlobServer(RpcTransport transport, Supplier<MetadataState> stateSource, Executor executor) {
         this.stateSource = stateSource;
-        transport.registerHandler(MetadataMessages.FETCH_ROOT, message -> executor.execute(() -> {
-            MetadataState state = stateSource.get();
-            state.forEachBlob(this::offerBlob);
-            message.respond(Payloads.wrap(StateCodec.encodeRoot(state)));
-        }));
+        transport.registerHandler(
+                MetadataMessages.FETCH_ROOT,
+                message -> executor.execute(() -> {
+                    MetadataState state = stateSource.get();
+                    state.forEachBlob(this::offerBlob);
+                    message.respond(Payloads.wrap(StateCodec.encodeRoot(state)));
+                }));
         transport.registerHandler(MetadataMessages.FETCH_BLOBS, message -> {
             List<BlobId> blobIds = BlobClient.decodeIds(message.parsePayload(BlobRequest.parser()));
             message.respondWhenComplete(CompletableFuture.supplyAsync(() -> readBlobs(blobIds), executor));
@@ -75,7 +77,8 @@ public final class BlobServer implements AutoCloseable {
                 blob = findBlob(blobIds.get(index));
             }
             if (blob == null) {
-                throw new NyalaException(SqlState.UNDEFINED_OBJECT, "this node has no metadata blob " + blobIds.get(index));
+                throw new NyalaException(
+                        SqlState.UNDEFINED_OBJECT, "this node has no metadata blob " + blobIds.get(index));
             }
             response.addContents(blob.getBytes());
             responseBytes += blob.getSizeBytes();

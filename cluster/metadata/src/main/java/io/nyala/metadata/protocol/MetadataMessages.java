@@ -27,6 +27,9 @@ public final class MetadataMessages {
 
     /** Returns the bytes of metadata that transport has received by any route, manifests and catch-up included. */
     public static long getReceivedBytes(RpcTransport transport) {
-        return Topic.METADATA.getReceivedBytes(transport) + IntStream.of(FETCH_ROOT, FETCH_BLOBS, PREFETCH_BLOBS).mapToLong(transport::getReceivedBytes).sum();
+        return Topic.METADATA.getReceivedBytes(transport)
+                + IntStream.of(FETCH_ROOT, FETCH_BLOBS, PREFETCH_BLOBS)
+                        .mapToLong(transport::getReceivedBytes)
+                        .sum();
     }
 }

@@ -53,6 +53,7 @@ public record Delta(ByteString bytes, List<Blob> externalBlobs) {
         reader.readLong();
         Iterator<BlobId> blobIds = reader.readList(reader::readBlobId).iterator();
         return ChangeReader.readChanges(
-                reader, () -> blobIds.hasNext() ? Blob.requireBlob(blobs,blobIds.next()) : new Blob(reader.readBytes()));
+                reader,
+                () -> blobIds.hasNext() ? Blob.requireBlob(blobs, blobIds.next()) : new Blob(reader.readBytes()));
     }
 }

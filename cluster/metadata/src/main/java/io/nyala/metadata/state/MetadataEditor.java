@@ -51,7 +51,9 @@ public final class MetadataEditor {
         Delta.readOperations(encodedDelta, blobs).forEach(editor::applyOperation);
         return editor.finish(new Delta(
                 encodedDelta,
-                Delta.readBlobIds(encodedDelta).stream().map(blobId -> Blob.requireBlob(blobs, blobId)).toList()));
+                Delta.readBlobIds(encodedDelta).stream()
+                        .map(blobId -> Blob.requireBlob(blobs, blobId))
+                        .toList()));
     }
 
     static MetadataState applyUncommitted(MetadataState base, List<? extends Change> changes) {
@@ -185,10 +187,12 @@ public final class MetadataEditor {
     }
 
     private void confirmWitnesses(long sinceVersion) {
-if (sinceVersion == state.witnesses.sinceVersion()) { state.witnesses = new WitnessSet(state.witnesses.names(), sinceVersion, List.of()); }
-}
+        if (sinceVersion == state.witnesses.sinceVersion()) {
+            state.witnesses = new WitnessSet(state.witnesses.names(), sinceVersion, List.of());
+        }
+    }
 
-private void setWorkerLifecycle(Change.SetWorkerLifecycle change) {
+    private void setWorkerLifecycle(Change.SetWorkerLifecycle change) {
         if (state.getWorkerLifecycle(change.workerName()) == WorkerLifecycle.REMOVED
                 && change.lifecycle() != WorkerLifecycle.REMOVED) {
             throw new NyalaException(

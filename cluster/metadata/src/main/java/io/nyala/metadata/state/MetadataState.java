@@ -22,7 +22,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -44,8 +43,6 @@ public final class MetadataState implements MetadataSnapshot {
     /** Version 0, before the bootstrap. */
     public static final MetadataState INITIAL = new MetadataState();
 
-    private static final Comparator<List<String>> WORKER_LIST_ORDER = Values::compareLists;
-
     long version;
     long chainHash;
     long epoch;
@@ -60,7 +57,8 @@ public final class MetadataState implements MetadataSnapshot {
     TreePMap<Integer, Role> roles = TreePMap.empty();
     TreePMap<Integer, List<Grant>> grants = TreePMap.empty();
     TreePMap<Integer, ReplicaSet> replicaSets = TreePMap.empty();
-    TreePMap<List<String>, Integer> replicaSetIdsByWorkers = TreePMap.empty(WORKER_LIST_ORDER);
+    TreePMap<List<String>, Integer> replicaSetIdsByWorkers =
+            TreePMap.<List<String>, Integer>empty(Values::compareLists);
     TreePMap<String, WorkerLifecycle> workerLifecycles = TreePMap.empty();
     TreePMap<Long, NodeIdentity> openWrites = TreePMap.empty();
     TreePMap<Long, Retirement> retirements = TreePMap.empty();
@@ -148,7 +146,7 @@ public final class MetadataState implements MetadataSnapshot {
     }
 
     /** Returns the coordinator of each open write. */
-public NavigableMap<Long, NodeIdentity> getOpenWrites() {
+    public NavigableMap<Long, NodeIdentity> getOpenWrites() {
         return openWrites;
     }
 
@@ -159,22 +157,27 @@ public NavigableMap<Long, NodeIdentity> getOpenWrites() {
 
     /** Returns the version above minVersion that applied commitId, or empty if there is none. */
     public OptionalLong findCommitVersion(long commitId, long minVersion) {
-        return commitIds.findVersion(commitId, minVersion); }
+        return commitIds.findVersion(commitId, minVersion);
+    }
 
-/** Whether findCommitVersion knows every commit above version. It knows at least the last 32,000. */
-public boolean remembersCommitsAfter(long version) { return commitIds.coversVersion(version); }
+    /** Whether findCommitVersion knows every commit above version. It knows at least the last 32,000. */
+    public boolean remembersCommitsAfter(long version) {
+        return commitIds.coversVersion(version);
+    }
 
-/** @param workerNames sorted */
-public boolean hasReplicaSet(List<String> workerNames) { return replicaSetIdsByWorkers.containsKey(workerNames); }
+    /** @param workerNames sorted */
+    public boolean hasReplicaSet(List<String> workerNames) {
+        return replicaSetIdsByWorkers.containsKey(workerNames);
+    }
 
     /** Returns the distinct blobs of this state in a new, mutable map. */
-public Map<BlobId, Blob> indexBlobs() {
-List<Blob> blobs = new ArrayList<>();
-forEachBlob(blobs::add);
-return Blob.indexBlobs(blobs);
-}
+    public Map<BlobId, Blob> indexBlobs() {
+        List<Blob> blobs = new ArrayList<>();
+        forEachBlob(blobs::add);
+        return Blob.indexBlobs(blobs);
+    }
 
-/** Passes each blob that this state refers to; a blob may be passed more than once. */
+    /** Passes each blob that this state refers to; a blob may be passed more than once. */
     public void forEachBlob(Consumer<Blob> action) {
         for (Relation relation : relations.values()) {
             if (relation instanceof TableState table) {

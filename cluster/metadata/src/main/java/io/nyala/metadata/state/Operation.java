@@ -28,7 +28,7 @@ public sealed interface Operation extends Change {
     record AllocateObjectIds(int count) implements Operation {}
 
     /** Opens the write with the next id. */
-record BeginWrite(NodeIdentity coordinator) implements Operation {}
+    record BeginWrite(NodeIdentity coordinator) implements Operation {}
 
     record CloseWrite(long writeId) implements Operation {}
 
@@ -38,7 +38,7 @@ record BeginWrite(NodeIdentity coordinator) implements Operation {}
     record SetWitnesses(List<String> workerNames) implements Operation {}
 
     /** Records that a majority of the previous witnesses has applied the SetWitnesses of sinceVersion. */
-record ConfirmWitnesses(long sinceVersion) implements Operation {}
+    record ConfirmWitnesses(long sinceVersion) implements Operation {}
 
     /** Marks the history that a leader has verified against the witnesses, so that it outranks any fork of it. */
     record BeginEpoch() implements Operation {}

@@ -31,25 +31,34 @@ public final class SkippedDeletions {
             newManifests.forEach((blobId, blob) -> {
                 if (!oldManifests.containsKey(blobId)) {
                     Manifest manifest = new PackedManifest(blob);
-                    IntStream.range(0, manifest.getFileCount()).forEach(index -> keptFileIds.add(manifest.getFileId(index)));
+                    IntStream.range(0, manifest.getFileCount())
+                            .forEach(index -> keptFileIds.add(manifest.getFileId(index)));
                 }
             });
         }
         List<FileDeletion> deletions = new ArrayList<>();
         oldManifests.forEach((blobId, blob) -> {
             if (!newManifests.containsKey(blobId)) {
-                List<DataFile> purgedFiles = new PackedManifest(blob).getFiles().stream().filter(file -> !keptFileIds.contains(file.fileId())).toList();
-                ManifestWriter.writeManifests(purgedFiles).forEach(purged -> deletions.add(new FileDeletion.RemovedFiles(List.of(new PackedManifest(purged)))));
+                List<DataFile> purgedFiles = new PackedManifest(blob)
+                        .getFiles().stream()
+                                .filter(file -> !keptFileIds.contains(file.fileId()))
+                                .toList();
+                ManifestWriter.writeManifests(purgedFiles)
+                        .forEach(purged ->
+                                deletions.add(new FileDeletion.RemovedFiles(List.of(new PackedManifest(purged)))));
             }
         });
-        oldState.openWrites.keySet().stream().filter(newState::isWriteClosed)
+        oldState.openWrites.keySet().stream()
+                .filter(newState::isWriteClosed)
                 .forEach(writeId -> deletions.add(new FileDeletion.ClosedWrite(writeId, keptFileIds::contains)));
         return deletions;
     }
 
     private static Map<BlobId, Blob> indexManifests(MetadataState state) {
-        Stream<Blob> liveManifests = state.getTables().flatMap(table -> ((TableState) table).manifestList.blobs().stream());
-        Stream<Blob> retiredManifests = state.retirements.values().stream().flatMap(retirement -> retirement.manifests().stream());
+        Stream<Blob> liveManifests =
+                state.getTables().flatMap(table -> ((TableState) table).manifestList.blobs().stream());
+        Stream<Blob> retiredManifests =
+                state.retirements.values().stream().flatMap(retirement -> retirement.manifests().stream());
         return Blob.indexBlobs(Stream.concat(liveManifests, retiredManifests).toList());
     }
 }

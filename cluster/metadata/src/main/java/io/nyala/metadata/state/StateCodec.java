@@ -69,7 +69,7 @@ public final class StateCodec {
     public static MetadataState decodeRoot(ByteString root, Map<BlobId, Blob> blobs) {
         BinaryReader in = new BinaryReader(root);
         Iterator<BlobId> blobIds = readBlobIds(in).iterator();
-        Supplier<Blob> nextBlob = () -> Blob.requireBlob(blobs,blobIds.next());
+        Supplier<Blob> nextBlob = () -> Blob.requireBlob(blobs, blobIds.next());
         MetadataState state = new MetadataState();
         state.version = in.readLong();
         state.chainHash = in.readLong();

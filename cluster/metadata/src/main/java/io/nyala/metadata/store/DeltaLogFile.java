@@ -24,7 +24,12 @@ final class DeltaLogFile implements Closeable {
     private final FileChannel channel;
 
     DeltaLogFile(Path path) throws IOException {
-        Files.write(path, ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(FORMAT_VERSION).array());
+        Files.write(
+                path,
+                ByteBuffer.allocate(HEADER_BYTES)
+                        .putInt(MAGIC)
+                        .putInt(FORMAT_VERSION)
+                        .array());
         DurableFiles.syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
         channel = FileChannel.open(path, StandardOpenOption.APPEND);
     }
@@ -53,7 +58,9 @@ final class DeltaLogFile implements Closeable {
 
     /** Writes all deltas with one system call. */
     void appendDeltas(List<ByteString> deltas) throws IOException {
-        ByteBuffer records = ByteBuffer.allocate(deltas.stream().mapToInt(delta -> RECORD_HEADER_BYTES + delta.size()).sum());
+        ByteBuffer records = ByteBuffer.allocate(deltas.stream()
+                .mapToInt(delta -> RECORD_HEADER_BYTES + delta.size())
+                .sum());
         deltas.forEach(delta -> delta.copyTo(records.putInt(delta.size()).putInt(computeChecksum(delta))));
         records.flip();
         while (records.hasRemaining()) {

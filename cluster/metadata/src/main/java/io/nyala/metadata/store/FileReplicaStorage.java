@@ -40,7 +40,8 @@ public final class FileReplicaStorage implements ReplicaStorage {
     private final Path checkpointPath;
     private final Executor checkpointExecutor;
     private final PackDirectory packs;
-    private final long checkpointLogBytes = ThreadLocalRandom.current().nextLong(MIN_CHECKPOINT_LOG_BYTES, 2L * MIN_CHECKPOINT_LOG_BYTES);
+    private final long checkpointLogBytes =
+            ThreadLocalRandom.current().nextLong(MIN_CHECKPOINT_LOG_BYTES, 2L * MIN_CHECKPOINT_LOG_BYTES);
     private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
     private @Nullable DeltaLogFile log;
     private long logNumber;
@@ -64,7 +65,8 @@ public final class FileReplicaStorage implements ReplicaStorage {
             DurableFiles.syncPath(file.getValue());
             for (ByteString delta : DeltaLogFile.readDeltas(file.getValue())) {
                 // The hash chain skips deltas that the checkpoint covers, and all that follow a gap.
-                if (Delta.readPreviousHash(delta) == state.getChainHash() && blobs.keySet().containsAll(Delta.readBlobIds(delta))) {
+                if (Delta.readPreviousHash(delta) == state.getChainHash()
+                        && blobs.keySet().containsAll(Delta.readBlobIds(delta))) {
                     MetadataEditor.Result result = MetadataEditor.applyDelta(state, delta, blobs);
                     replayListener.accept(result);
                     state = result.state();
@@ -77,13 +79,18 @@ public final class FileReplicaStorage implements ReplicaStorage {
 
     @Override
     public void appendVersions(List<MetadataEditor.Result> versions) throws IOException {
-        packs.writePack(versions.stream().flatMap(version -> version.delta().externalBlobs().stream()).toList());
-        List<ByteString> deltas = versions.stream().map(version -> version.delta().bytes()).toList();
+        packs.writePack(versions.stream()
+                .flatMap(version -> version.delta().externalBlobs().stream())
+                .toList());
+        List<ByteString> deltas =
+                versions.stream().map(version -> version.delta().bytes()).toList();
         if (log == null) {
             log = new DeltaLogFile(directory.resolve("log-" + ++logNumber));
         }
         log.appendDeltas(deltas);
-        logBytes += deltas.stream().mapToLong(delta -> delta.size() + REPLAY_OVERHEAD_BYTES).sum();
+        logBytes += deltas.stream()
+                .mapToLong(delta -> delta.size() + REPLAY_OVERHEAD_BYTES)
+                .sum();
         if (logBytes >= checkpointLogBytes && runningCheckpoint.isDone()) {
             syncLog();
             close();
@@ -125,7 +132,8 @@ public final class FileReplicaStorage implements ReplicaStorage {
         NavigableMap<Long, Path> filesByNumber = new TreeMap<>();
         try (Stream<Path> files = Files.list(directory)) {
             files.filter(file -> file.getFileName().toString().matches(prefix + "[0-9]+"))
-                    .forEach(file -> filesByNumber.put(Long.valueOf(file.getFileName().toString().substring(prefix.length())), file));
+                    .forEach(file -> filesByNumber.put(
+                            Long.valueOf(file.getFileName().toString().substring(prefix.length())), file));
         }
         return filesByNumber;
     }
@@ -135,7 +143,8 @@ public final class FileReplicaStorage implements ReplicaStorage {
             return MetadataState.INITIAL;
         }
         try {
-            ByteString root = PackFile.open(checkpointPath).readBlobs().getFirst().getBytes();
+            ByteString root =
+                    PackFile.open(checkpointPath).readBlobs().getFirst().getBytes();
             if (!blobs.keySet().containsAll(StateCodec.readBlobIds(root))) {
                 throw new IOException(checkpointPath + " refers to a missing pack file");
             }
@@ -150,20 +159,28 @@ public final class FileReplicaStorage implements ReplicaStorage {
         List<PackFile> candidatePacks = packs.listPacks();
         long lastCoveredLogNumber = logNumber;
         logBytes = 0;
-        runningCheckpoint = CompletableFuture.runAsync(() -> {
-            try {
-                writeCheckpoint(state, candidatePacks, lastCoveredLogNumber);
-            } catch (IOException e) {
-                LOG.warn("Cannot write a metadata checkpoint in {}, so its logs are kept: {}", directory, e.toString());
-            }
-        }, checkpointExecutor);
+        runningCheckpoint = CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        writeCheckpoint(state, candidatePacks, lastCoveredLogNumber);
+                    } catch (IOException e) {
+                        LOG.warn(
+                                "Cannot write a metadata checkpoint in {}, so its logs are kept: {}",
+                                directory,
+                                e.toString());
+                    }
+                },
+                checkpointExecutor);
     }
 
-    private void writeCheckpoint(MetadataState state, List<PackFile> candidatePacks, long lastCoveredLogNumber) throws IOException {
+    private void writeCheckpoint(MetadataState state, List<PackFile> candidatePacks, long lastCoveredLogNumber)
+            throws IOException {
         List<PackFile> obsoletePacks = packs.storeState(state, candidatePacks);
         PackFile.write(checkpointPath, List.of(new Blob(StateCodec.encodeRoot(state))));
         packs.deletePacks(obsoletePacks);
-        for (Path coveredLog : listNumberedFiles(directory, "log-").headMap(lastCoveredLogNumber, true).values()) {
+        for (Path coveredLog : listNumberedFiles(directory, "log-")
+                .headMap(lastCoveredLogNumber, true)
+                .values()) {
             Files.delete(coveredLog);
         }
     }

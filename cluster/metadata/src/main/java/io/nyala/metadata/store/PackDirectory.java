@@ -35,7 +35,8 @@ final class PackDirectory {
     /** Opens every pack, deletes the damaged ones, and returns all blobs. */
     Map<BlobId, Blob> loadBlobs() throws IOException {
         Map<BlobId, Blob> blobs = new HashMap<>();
-        for (Map.Entry<Long, Path> file : FileReplicaStorage.listNumberedFiles(directory, "pack-").entrySet()) {
+        for (Map.Entry<Long, Path> file :
+                FileReplicaStorage.listNumberedFiles(directory, "pack-").entrySet()) {
             lastNumber.set(file.getKey());
             try {
                 PackFile pack = PackFile.open(file.getValue());
@@ -64,10 +65,14 @@ final class PackDirectory {
         Map<BlobId, Blob> unstoredBlobs = state.indexBlobs();
         Map<BlobId, Blob> storedBlobs = new HashMap<>();
         List<PackFile> obsoletePacks = new ArrayList<>();
-        boolean mergesSmallPacks = candidatePacks.stream().filter(PackDirectory::isSmall).count() > MAX_SMALL_PACK_COUNT;
+        boolean mergesSmallPacks =
+                candidatePacks.stream().filter(PackDirectory::isSmall).count() > MAX_SMALL_PACK_COUNT;
         for (PackFile pack : candidatePacks) {
-            List<Blob> liveBlobs = pack.readBlobs().stream().filter(blob -> unstoredBlobs.containsKey(blob.getId())).toList();
-            if (liveBlobs.stream().mapToLong(PackFile::getStoredSize).sum() * 2 < pack.getSizeBytes() || (mergesSmallPacks && isSmall(pack))) {
+            List<Blob> liveBlobs = pack.readBlobs().stream()
+                    .filter(blob -> unstoredBlobs.containsKey(blob.getId()))
+                    .toList();
+            if (liveBlobs.stream().mapToLong(PackFile::getStoredSize).sum() * 2 < pack.getSizeBytes()
+                    || (mergesSmallPacks && isSmall(pack))) {
                 obsoletePacks.add(pack);
             } else {
                 liveBlobs.forEach(blob -> unstoredBlobs.remove(blob.getId()));

@@ -53,12 +53,16 @@ public final class PackFile {
             }
             int formatVersion = header.getInt();
             if (formatVersion != FORMAT_VERSION) {
-                throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, path + " has format version " + formatVersion + ", but this release reads version " + FORMAT_VERSION);
+                throw new NyalaException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        path + " has format version " + formatVersion + ", but this release reads version "
+                                + FORMAT_VERSION);
             }
             ByteBuffer index = pack.getIndex();
             List<Blob> blobs = pack.readBlobs();
             for (int blobIndex = 0; blobIndex < blobs.size(); blobIndex++) {
-                if (computeChecksum(blobs.get(blobIndex)) != index.getInt((blobIndex + 1) * INDEX_ENTRY_BYTES - Integer.BYTES)) {
+                if (computeChecksum(blobs.get(blobIndex))
+                        != index.getInt((blobIndex + 1) * INDEX_ENTRY_BYTES - Integer.BYTES)) {
                     throw new IOException(path + " is corrupt: blob " + blobIndex + " does not match its checksum");
                 }
             }
@@ -71,8 +75,13 @@ public final class PackFile {
     /** Writes blobs atomically and durably, and moves each of them from the heap to the new file. */
     public static PackFile write(Path path, List<Blob> blobs) throws IOException {
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
-        try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE)) {
-            DataOutputStream output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), 64 << 10));
+        try (FileChannel channel = FileChannel.open(
+                temporaryPath,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE)) {
+            DataOutputStream output =
+                    new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), 64 << 10));
             output.writeInt(MAGIC);
             output.writeInt(FORMAT_VERSION);
             output.writeInt(blobs.size());
@@ -110,7 +119,7 @@ public final class PackFile {
     public List<Blob> readBlobs() {
         ByteBuffer index = getIndex();
         List<Blob> blobs = new ArrayList<>();
-        long offset = HEADER_BYTES + index.remaining();
+        long offset = (long) HEADER_BYTES + index.remaining();
         while (index.hasRemaining()) {
             BlobId blobId = new BlobId(index.getLong(), index.getLong());
             int length = index.getInt();
@@ -133,7 +142,10 @@ public final class PackFile {
 
     private static int computeChecksum(Blob blob) {
         CRC32C checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(blob.getId().high()).putLong(blob.getId().low()).array());
+        checksum.update(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(blob.getId().high())
+                .putLong(blob.getId().low())
+                .array());
         checksum.update(blob.getContent());
         return (int) checksum.getValue();
     }

@@ -50,7 +50,10 @@ final class CatalogLink implements AutoCloseable {
 
     private static final class Endpoint {
         final NodeAddress address;
-        @Nullable Connection connection;
+
+        @Nullable
+        Connection connection;
+
         LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
 
         Endpoint(NodeAddress address) {
@@ -78,7 +81,8 @@ final class CatalogLink implements AutoCloseable {
         return () -> leaderListeners.remove(listener);
     }
 
-    @Nullable Leader findLeader() {
+    @Nullable
+    Leader findLeader() {
         return leader;
     }
 
@@ -105,10 +109,15 @@ final class CatalogLink implements AutoCloseable {
         Leader current = leader;
         if (current != null) {
             return current.connection()
-                    .request(MetadataMessages.READ_POSITION, Unpooled.EMPTY_BUFFER, payload -> Map.entry(current.address(), Payloads.parse(LogPosition.parser(), payload)), READ_TIMEOUT);
+                    .request(
+                            MetadataMessages.READ_POSITION,
+                            Unpooled.EMPTY_BUFFER,
+                            payload -> Map.entry(current.address(), Payloads.parse(LogPosition.parser(), payload)),
+                            READ_TIMEOUT);
         }
         if (!mayReachLeader()) {
-            return CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the catalog service is unavailable"));
+            return CompletableFuture.failedFuture(
+                    new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the catalog service is unavailable"));
         }
         CompletableFuture<Void> delay = new CompletableFuture<>();
         scheduler.schedule(Duration.ofMillis(50), () -> delay.complete(null));
@@ -140,7 +149,12 @@ final class CatalogLink implements AutoCloseable {
 
     private void sendReport(Endpoint endpoint) {
         if (endpoint.connection != null) {
-            endpoint.connection.send(MetadataMessages.REPORT_WORKER, reportSource.get().setAnnouncementId(endpoint.announcement.getAnnouncementId()).build());
+            endpoint.connection.send(
+                    MetadataMessages.REPORT_WORKER,
+                    reportSource
+                            .get()
+                            .setAnnouncementId(endpoint.announcement.getAnnouncementId())
+                            .build());
         }
     }
 
@@ -158,7 +172,10 @@ final class CatalogLink implements AutoCloseable {
         Leader newLeader = endpoints.stream()
                 .filter(endpoint -> endpoint.announcement.getServing())
                 .max(Comparator.comparingLong(endpoint -> endpoint.announcement.getTerm()))
-                .map(endpoint -> new Leader(endpoint.address, Objects.requireNonNull(endpoint.connection), endpoint.announcement.getAnnouncementId()))
+                .map(endpoint -> new Leader(
+                        endpoint.address,
+                        Objects.requireNonNull(endpoint.connection),
+                        endpoint.announcement.getAnnouncementId()))
                 .orElse(null);
         if (!Objects.equals(newLeader, leader)) {
             outageStartNanos = scheduler.getNanos();

@@ -23,6 +23,7 @@ final class CommitAttempt {
     private static final Duration TIMEOUT = Duration.ofSeconds(12);
     /** Large commits get more time, since the catalog first distributes their manifests. */
     private static final int BYTES_PER_EXTRA_SECOND = 512 << 10;
+
     private static final int MAX_CONTROL_LANE_BYTES = 64 << 10;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -39,6 +40,7 @@ final class CommitAttempt {
     private CatalogLink.@Nullable Leader addressedLeader;
     /** The copies that have been sent and not refused, and so may be applied. */
     private int undecidedCount;
+
     private String lastObstacle = CATALOG_UNAVAILABLE;
 
     CommitAttempt(RpcTransport transport, CatalogLink link, CommitRequest request) {
@@ -64,7 +66,9 @@ final class CommitAttempt {
         CatalogLink.Leader leader = link.findLeader();
         if (leader == null) {
             lastObstacle = CATALOG_UNAVAILABLE;
-            if (undecidedCount == 0 && link.getOutageNanos() > MAX_OUTAGE_NANOS && scheduler.getNanos() - startNanos > MIN_WAIT_NANOS) {
+            if (undecidedCount == 0
+                    && link.getOutageNanos() > MAX_OUTAGE_NANOS
+                    && scheduler.getNanos() - startNanos > MIN_WAIT_NANOS) {
                 giveUp();
             }
             return;
@@ -75,8 +79,11 @@ final class CommitAttempt {
         addressedLeader = leader;
         CommitRequest copy = request.toBuilder().setRetry(undecidedCount > 0).build();
         undecidedCount++;
-        Connection connection = request.getChanges().size() > MAX_CONTROL_LANE_BYTES ? transport.getConnection(leader.address(), Lane.BULK) : leader.connection();
-        connection.request(MetadataMessages.COMMIT, copy, CommitResponse.parser(), timeout)
+        Connection connection = request.getChanges().size() > MAX_CONTROL_LANE_BYTES
+                ? transport.getConnection(leader.address(), Lane.BULK)
+                : leader.connection();
+        connection
+                .request(MetadataMessages.COMMIT, copy, CommitResponse.parser(), timeout)
                 .whenCompleteAsync((response, error) -> handleResponse(leader, response, error), scheduler);
     }
 
@@ -90,8 +97,9 @@ final class CommitAttempt {
             undecidedCount--;
             lastObstacle = response.getMessage();
         } else if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED) {
-            result.completeExceptionally(new NyalaException(SqlState.fromCode(response.getSqlState()), response.getMessage())
-                    .withHint(response.getHint().isEmpty() ? null : response.getHint()));
+            result.completeExceptionally(
+                    new NyalaException(SqlState.fromCode(response.getSqlState()), response.getMessage())
+                            .withHint(response.getHint().isEmpty() ? null : response.getHint()));
         } else {
             result.complete(response);
         }
@@ -99,11 +107,14 @@ final class CommitAttempt {
 
     private void giveUp() {
         if (undecidedCount == 0 || request.getCommitId() == 0) {
-            result.completeExceptionally(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "cannot change data or metadata now: " + lastObstacle)
+            result.completeExceptionally(new NyalaException(
+                            SqlState.CANNOT_CONNECT_NOW, "cannot change data or metadata now: " + lastObstacle)
                     .withHint("Nothing was changed. Reads are not affected."));
         } else {
-            result.completeExceptionally(new NyalaException(SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                    "the commit was sent, but was not confirmed within " + timeout.toSeconds() + " s, so it may or may not take effect")
+            result.completeExceptionally(new NyalaException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the commit was sent, but was not confirmed within " + timeout.toSeconds()
+                                    + " s, so it may or may not take effect")
                     .withHint("Check the data before repeating the statement, or load with a label."));
         }
     }

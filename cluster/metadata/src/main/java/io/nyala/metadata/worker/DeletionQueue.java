@@ -42,7 +42,11 @@ final class DeletionQueue {
         while (listener != null && stateSource != null && !heldDeletions.isEmpty()) {
             FileDeletion deletion = heldDeletions.remove();
             boolean rejoined = deletion instanceof FileDeletion.ReleasedReplicas(int replicaSetId, String workerName)
-                    && stateSource.get().getReplicaSet(replicaSetId).workerNames().contains(workerName);
+                    && stateSource
+                            .get()
+                            .getReplicaSet(replicaSetId)
+                            .workerNames()
+                            .contains(workerName);
             if (!rejoined) {
                 listener.accept(deletion);
             }

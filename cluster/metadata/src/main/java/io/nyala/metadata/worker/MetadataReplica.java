@@ -47,7 +47,9 @@ final class MetadataReplica implements TopicSource {
     private volatile boolean storageFailed;
     private long storageFailureNanos;
 
-    MetadataReplica(String workerName, ReplicaStorage storage, MonotonicClock clock, Consumer<List<FileDeletion>> deletionSink) throws IOException {
+    MetadataReplica(
+            String workerName, ReplicaStorage storage, MonotonicClock clock, Consumer<List<FileDeletion>> deletionSink)
+            throws IOException {
         this.workerName = workerName;
         this.storage = storage;
         this.clock = clock;
@@ -70,9 +72,11 @@ final class MetadataReplica implements TopicSource {
         return durablePosition;
     }
 
-    boolean hasStorageFailed() { return storageFailed; }
+    boolean hasStorageFailed() {
+        return storageFailed;
+    }
 
-void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
+    void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
         snapshotListeners.add(listener);
     }
 
@@ -90,19 +94,25 @@ void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
             versions.add(MetadataEditor.applyDelta(newState, delta, externalBlobs));
             newState = versions.getLast().state();
             WitnessSet witnesses = newState.getWitnesses();
-            isWitness |= witnesses.names().contains(workerName) || witnesses.previousNames().contains(workerName);
+            isWitness |= witnesses.names().contains(workerName)
+                    || witnesses.previousNames().contains(workerName);
         }
         versions.forEach(this::appendToRecentLog);
         state = newState;
         storeVersions(versions, isWitness);
-        notifyListeners(versions.stream().flatMap(version -> version.deletions().stream()).toList());
+        notifyListeners(versions.stream()
+                .flatMap(version -> version.deletions().stream())
+                .toList());
     }
 
     /** Jumps to newState, unless deltas have overtaken it. */
     void replaceState(MetadataState newState) {
         MetadataState oldState = state;
         if (LogPositions.isBehind(oldState, newState.getPosition())) {
-            LOG.info("Replacing metadata version {} with a copy of version {}", oldState.getVersion(), newState.getVersion());
+            LOG.info(
+                    "Replacing metadata version {} with a copy of version {}",
+                    oldState.getVersion(),
+                    newState.getVersion());
             recentLog.resetTo(newState.getVersion());
             state = newState;
             storeWholeState();
@@ -175,7 +185,8 @@ void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
     }
 
     private void recordStorageFailure(IOException error) {
-        LOG.error("Cannot store metadata version {}, which is kept in memory: {}", state.getVersion(), error.toString());
+        LOG.error(
+                "Cannot store metadata version {}, which is kept in memory: {}", state.getVersion(), error.toString());
         storageFailed = true;
         storageFailureNanos = clock.getNanos();
     }

@@ -12,4 +12,9 @@ import java.util.random.RandomGenerator;
  * @param applyExecutor runs tasks one at a time and in order
  * @param backgroundExecutor runs tasks that block or take long
  */
-public record ReplicaRuntime(ReplicaStorage storage, Executor applyExecutor, Executor backgroundExecutor, RandomGenerator random, Set<FenceRule> rules) {}
+public record ReplicaRuntime(
+        ReplicaStorage storage,
+        Executor applyExecutor,
+        Executor backgroundExecutor,
+        RandomGenerator random,
+        Set<FenceRule> rules) {}

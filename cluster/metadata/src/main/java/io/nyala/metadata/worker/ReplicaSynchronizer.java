@@ -54,7 +54,12 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
      * @param publishers the serving catalog replica, if any
      * @param blobSources the nodes to ask for the manifests of a bulk change, in order
      */
-    ReplicaSynchronizer(RpcTransport transport, MetadataReplica replica, ReplicaRuntime runtime, Supplier<List<NodeAddress>> publishers, Supplier<List<NodeAddress>> blobSources) {
+    ReplicaSynchronizer(
+            RpcTransport transport,
+            MetadataReplica replica,
+            ReplicaRuntime runtime,
+            Supplier<List<NodeAddress>> publishers,
+            Supplier<List<NodeAddress>> blobSources) {
         this.transport = transport;
         this.replica = replica;
         this.runtime = runtime;
@@ -77,14 +82,19 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     CompletableFuture<Void> catchUp(NodeAddress source, LogPosition position) {
         // Deltas that have already arrived are ahead of this task on the apply executor.
         return CompletableFuture.supplyAsync(() -> isBehind(position), runtime.applyExecutor())
-                .thenCompose(behind -> behind ? subscriber.fetchFrom(source, Lane.CONTROL, FETCH_TIMEOUT) : CompletableFuture.completedFuture(null))
+                .thenCompose(behind -> behind
+                        ? subscriber.fetchFrom(source, Lane.CONTROL, FETCH_TIMEOUT)
+                        : CompletableFuture.completedFuture(null))
                 .handle((_, error) -> error)
                 .thenCompose(error -> {
                     if (!isBehind(position)) {
                         return CompletableFuture.completedFuture(null);
                     }
-                    boolean unreachable = error != null && NyalaException.from(error).getSqlState() == SqlState.CONNECTION_FAILURE;
-                    return unreachable ? CompletableFuture.failedFuture(error) : copyState(source).thenRun(() -> checkReached(position));
+                    boolean unreachable =
+                            error != null && NyalaException.from(error).getSqlState() == SqlState.CONNECTION_FAILURE;
+                    return unreachable
+                            ? CompletableFuture.failedFuture(error)
+                            : copyState(source).thenRun(() -> checkReached(position));
                 });
     }
 
@@ -120,7 +130,9 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     @Override
     public void applySnapshot(long epoch, TopicSnapshot snapshot, NodeAddress sourceAddress) {
         copyState(sourceAddress);
-        throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "version " + getVersion() + " is beyond the log's retention, so the state is being copied");
+        throw new NyalaException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "version " + getVersion() + " is beyond the log's retention, so the state is being copied");
     }
 
     @Override
@@ -135,7 +147,9 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
 
     private void checkReached(LogPosition position) {
         if (isBehind(position)) {
-            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this worker has not reached metadata version " + position.getVersion() + " yet");
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "this worker has not reached metadata version " + position.getVersion() + " yet");
         }
     }
 
@@ -168,22 +182,31 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                 LOG.info("Cannot fetch the manifests of a bulk change from {}: {}", source, e.getMessage());
             }
         }
-        List<Blob> blobs = blobIds.stream().map(blobServer::findBlob).filter(Objects::nonNull).toList();
+        List<Blob> blobs = blobIds.stream()
+                .map(blobServer::findBlob)
+                .filter(Objects::nonNull)
+                .toList();
         if (blobs.size() < blobIds.size()) {
             sources.stream().findFirst().ifPresent(this::copyState);
-            throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the manifests of metadata version " + (getVersion() + 1) + " are unavailable");
+            throw new NyalaException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the manifests of metadata version " + (getVersion() + 1) + " are unavailable");
         }
         return Blob.indexBlobs(blobs);
     }
 
     private CompletableFuture<Void> prefetchBlobs(List<BlobId> blobIds, NodeAddress source) {
-        List<BlobId> missingIds = blobIds.stream().filter(blobId -> blobServer.findBlob(blobId) == null).toList();
-        return new BlobClient(transport, source, runtime.backgroundExecutor()).fetchBlobs(missingIds, blobs -> blobs.forEach(blobServer::offerBlob));
+        List<BlobId> missingIds = blobIds.stream()
+                .filter(blobId -> blobServer.findBlob(blobId) == null)
+                .toList();
+        return new BlobClient(transport, source, runtime.backgroundExecutor())
+                .fetchBlobs(missingIds, blobs -> blobs.forEach(blobServer::offerBlob));
     }
 
     private void handlePrefetch(InboundMessage message) {
         BlobRequest request = message.parsePayload(BlobRequest.parser());
-        message.respondWhenComplete(prefetchBlobs(BlobClient.decodeIds(request), NodeAddress.parse(request.getSourceAddress()))
-                .thenApply(_ -> BlobResponse.getDefaultInstance()));
+        message.respondWhenComplete(
+                prefetchBlobs(BlobClient.decodeIds(request), NodeAddress.parse(request.getSourceAddress()))
+                        .thenApply(_ -> BlobResponse.getDefaultInstance()));
     }
 }

@@ -29,7 +29,12 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     private final CatalogLink link;
     private volatile boolean caughtUp;
 
-    WorkerFenceEnvironment(RpcTransport transport, MembershipService membership, MetadataReplica replica, ReplicaSynchronizer synchronizer, CatalogLink link) {
+    WorkerFenceEnvironment(
+            RpcTransport transport,
+            MembershipService membership,
+            MetadataReplica replica,
+            ReplicaSynchronizer synchronizer,
+            CatalogLink link) {
         this.transport = transport;
         this.membership = membership;
         this.replica = replica;
@@ -61,19 +66,27 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
             return CompletableFuture.failedFuture(createUnknownWorkerError(witnessName));
         }
         // The view may name a former incarnation during an outage of the health service; any incarnation may answer.
-        Connection connection = witness.state() == WorkerState.ALIVE ? witness.getConnection(transport, Lane.CONTROL) : transport.getConnection(witness.address(), Lane.CONTROL);
-        return connection.request(MetadataMessages.POLL_WITNESS, Unpooled.EMPTY_BUFFER, payload -> {
-            if (!connection.getPeer().name().equals(witnessName)) {
-                throw createUnknownWorkerError(witnessName);
-            }
-            return Payloads.parse(WitnessReply.parser(), payload);
-        }, POLL_TIMEOUT);
+        Connection connection = witness.state() == WorkerState.ALIVE
+                ? witness.getConnection(transport, Lane.CONTROL)
+                : transport.getConnection(witness.address(), Lane.CONTROL);
+        return connection.request(
+                MetadataMessages.POLL_WITNESS,
+                Unpooled.EMPTY_BUFFER,
+                payload -> {
+                    if (!connection.getPeer().name().equals(witnessName)) {
+                        throw createUnknownWorkerError(witnessName);
+                    }
+                    return Payloads.parse(WitnessReply.parser(), payload);
+                },
+                POLL_TIMEOUT);
     }
 
     @Override
     public CompletableFuture<Void> catchUpFromWitness(String witnessName, LogPosition position) {
         WorkerInfo witness = membership.getView().findWorker(witnessName);
-        return witness == null ? CompletableFuture.failedFuture(createUnknownWorkerError(witnessName)) : synchronizer.catchUp(witness.address(), position);
+        return witness == null
+                ? CompletableFuture.failedFuture(createUnknownWorkerError(witnessName))
+                : synchronizer.catchUp(witness.address(), position);
     }
 
     @Override
@@ -90,10 +103,14 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
 
     /** Reads caughtUp first, so that the flag never vouches for an older position. */
     private WitnessReply createReply() {
-        return WitnessReply.newBuilder().setCaughtUp(caughtUp).setPosition(replica.getState().getPosition()).build();
+        return WitnessReply.newBuilder()
+                .setCaughtUp(caughtUp)
+                .setPosition(replica.getState().getPosition())
+                .build();
     }
 
     private static NyalaException createUnknownWorkerError(String workerName) {
-        return new NyalaException(SqlState.CONNECTION_FAILURE, "the address of witness \"" + workerName + "\" is unknown");
+        return new NyalaException(
+                SqlState.CONNECTION_FAILURE, "the address of witness \"" + workerName + "\" is unknown");
     }
 }

@@ -51,17 +51,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry class of this module on a worker: the replica, the visibility fence and the commit client. */
 public final class WorkerMetadataService implements MetadataService, AutoCloseable {
-    
+
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration LOCAL_APPLY_TIMEOUT = Duration.ofSeconds(1);
     private static final int OBJECT_ID_BLOCK_SIZE = 64;
-    private static final int MAX_COMMIT_BYTES = 60 << 20;
+    private static final int MAX_COMMIT_BYTES = 30 << 20;
 
     private final RpcTransport transport;
     private final MembershipService membership;
     private final ReplicaRuntime runtime;
     private final long startIncarnation;
-private final DeletionQueue deletions = new DeletionQueue();
+    private final DeletionQueue deletions = new DeletionQueue();
     private final MetadataReplica replica;
     private final CatalogLink link;
     private final ReplicaSynchronizer synchronizer;
@@ -75,28 +75,55 @@ private final DeletionQueue deletions = new DeletionQueue();
     private CompletableFuture<?> runningSynchronization = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> runningAbort = CompletableFuture.completedFuture(null);
 
-    private WorkerMetadataService(List<NodeAddress> catalogAddresses, RpcTransport transport, MembershipService membership, ReplicaRuntime runtime) throws IOException {
+    private WorkerMetadataService(
+            List<NodeAddress> catalogAddresses,
+            RpcTransport transport,
+            MembershipService membership,
+            ReplicaRuntime runtime)
+            throws IOException {
         this.transport = transport;
         this.membership = membership;
         this.runtime = runtime;
-startIncarnation = transport.getLocalIdentity().incarnation();
-        replica = new MetadataReplica(transport.getLocalIdentity().name(), runtime.storage(), transport.getScheduler(), deletions::addDeletions);
+        startIncarnation = transport.getLocalIdentity().incarnation();
+        replica = new MetadataReplica(
+                transport.getLocalIdentity().name(),
+                runtime.storage(),
+                transport.getScheduler(),
+                deletions::addDeletions);
         link = new CatalogLink(transport, catalogAddresses, this::createReport);
-        synchronizer = new ReplicaSynchronizer(transport, replica, runtime, this::listLeaderAddress, this::listBlobSources);
+        synchronizer =
+                new ReplicaSynchronizer(transport, replica, runtime, this::listPublishers, this::listBlobSources);
         environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link);
         fence = new VisibilityFence(environment, transport.getScheduler(), runtime.rules());
     }
 
     /** Loads the local replica and returns. It needs no other node. */
-    public static WorkerMetadataService start(MetadataConfig config, RpcTransport transport, MembershipService membership) throws IOException {
-        ThreadPoolExecutor applyExecutor = new ThreadPoolExecutor(1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("metadata-apply").daemon().factory());
+    public static WorkerMetadataService start(
+            MetadataConfig config, RpcTransport transport, MembershipService membership) throws IOException {
+        ThreadPoolExecutor applyExecutor = new ThreadPoolExecutor(
+                1,
+                1,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("metadata-apply").daemon().factory());
         applyExecutor.allowCoreThreadTimeOut(true);
-        Executor backgroundExecutor = task -> Thread.ofVirtual().name("metadata-background").start(task);
+        Executor backgroundExecutor =
+                task -> Thread.ofVirtual().name("metadata-background").start(task);
         ReplicaStorage storage = new FileReplicaStorage(config.dataDirectory(), backgroundExecutor);
-        return start(config.catalogAddresses(), transport, membership, new ReplicaRuntime(storage, applyExecutor, backgroundExecutor, new SecureRandom(), FenceRule.ALL));
+        return start(
+                config.catalogAddresses(),
+                transport,
+                membership,
+                new ReplicaRuntime(storage, applyExecutor, backgroundExecutor, new SecureRandom(), FenceRule.ALL));
     }
 
-    public static WorkerMetadataService start(List<NodeAddress> catalogAddresses, RpcTransport transport, MembershipService membership, ReplicaRuntime runtime) throws IOException {
+    public static WorkerMetadataService start(
+            List<NodeAddress> catalogAddresses,
+            RpcTransport transport,
+            MembershipService membership,
+            ReplicaRuntime runtime)
+            throws IOException {
         WorkerMetadataService service = new WorkerMetadataService(catalogAddresses, transport, membership, runtime);
         service.startComponents();
         return service;
@@ -128,28 +155,35 @@ startIncarnation = transport.getLocalIdentity().incarnation();
         if (unusedId != null) {
             return unusedId;
         }
-        int firstId = Futures.awaitResult(sendOperations(List.of(new Operation.AllocateObjectIds(OBJECT_ID_BLOCK_SIZE)), List.of())).getFirstObjectId();
+        int firstId = Futures.awaitResult(
+                        sendOperations(List.of(new Operation.AllocateObjectIds(OBJECT_ID_BLOCK_SIZE)), List.of()))
+                .getFirstObjectId();
         IntStream.range(firstId + 1, firstId + OBJECT_ID_BLOCK_SIZE).forEach(unusedObjectIds::add);
         return firstId;
     }
 
     @Override
     public long beginWrite() {
-        return Futures.awaitResult(sendOperations(List.of(new Operation.BeginWrite(transport.getLocalIdentity())), List.of())).getFirstWriteId();
+        return Futures.awaitResult(
+                        sendOperations(List.of(new Operation.BeginWrite(transport.getLocalIdentity())), List.of()))
+                .getFirstWriteId();
     }
 
     /** Also waits briefly for the local replica, so that getSnapshot normally shows the commit. */
     @Override
     public CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
         try {
-            return submitCommit(changes, writeIds, sync).thenCompose(result -> waitForVersion(result.version()).thenApply(_ -> result)).join();
+            return submitCommit(changes, writeIds, sync)
+                    .thenCompose(result -> waitForVersion(result.version()).thenApply(_ -> result))
+                    .join();
         } catch (CompletionException e) {
             throw NyalaException.from(e);
         }
     }
 
     /** The non-blocking form of commitChanges. */
-    public CompletableFuture<CommitResult> submitCommit(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
+    public CompletableFuture<CommitResult> submitCommit(
+            List<? extends Change> changes, List<Long> writeIds, boolean sync) {
         ByteString encodedChanges = ChangeWriter.encodeChanges(changes);
         CommitRequest request = CommitRequest.newBuilder()
                 .setCommitId(runtime.random().nextLong(1, Long.MAX_VALUE))
@@ -160,15 +194,19 @@ startIncarnation = transport.getLocalIdentity().incarnation();
                 .build();
         CompletableFuture<CommitResponse> response = encodedChanges.size() <= MAX_COMMIT_BYTES
                 ? new CommitAttempt(transport, link, request).start()
-                : CompletableFuture.failedFuture(new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "the commit has %d bytes of metadata, but the limit is %d".formatted(encodedChanges.size(), MAX_COMMIT_BYTES)).withHint("Commit fewer files at a time."));
+                : CompletableFuture.failedFuture(new NyalaException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "the commit has %d bytes of metadata, but the limit is %d"
+                                        .formatted(encodedChanges.size(), MAX_COMMIT_BYTES))
+                        .withHint("Commit fewer files at a time."));
         // An abort is harmless after an unknown outcome too: whichever of the two the catalog applies first wins.
         return response.whenComplete((_, error) -> {
                     if (error != null) {
                         writeIds.forEach(this::abortWrite);
                     }
                 })
-                .thenApply(reply -> new CommitResult(reply.getVersion(), reply.getOutcome() == CommitResponse.Outcome.OUTCOME_DUPLICATE_LABEL));
+                .thenApply(reply -> new CommitResult(
+                        reply.getVersion(), reply.getOutcome() == CommitResponse.Outcome.OUTCOME_DUPLICATE_LABEL));
     }
 
     @Override
@@ -203,7 +241,8 @@ startIncarnation = transport.getLocalIdentity().incarnation();
     private void startComponents() {
         Scheduler scheduler = transport.getScheduler();
         replica.setDurabilityListener(() -> scheduler.execute(link::sendReports));
-        replica.addSnapshotListener(snapshot -> versionWaiters.headMap(snapshot.getVersion(), true).values().forEach(waiter -> waiter.complete(null)));
+        replica.addSnapshotListener(snapshot ->
+                versionWaiters.headMap(snapshot.getVersion(), true).values().forEach(waiter -> waiter.complete(null)));
         registrations.add(link.addLeaderListener(() -> {
             synchronizer.resubscribe();
             synchronizeWithLeader();
@@ -224,11 +263,15 @@ startIncarnation = transport.getLocalIdentity().incarnation();
     private void synchronizeWithLeader() {
         CatalogLink.Leader leader = link.findLeader();
         if (leader != null && leader != synchronizedLeader && runningSynchronization.isDone()) {
-            runningSynchronization = environment.catchUpFromCatalog().thenRunAsync(() -> {
-                synchronizedLeader = leader;
-                deletions.markCaughtUp(replica::getState);
-                link.sendReports();
-            }, transport.getScheduler());
+            runningSynchronization = environment
+                    .catchUpFromCatalog()
+                    .thenRunAsync(
+                            () -> {
+                                synchronizedLeader = leader;
+                                deletions.markCaughtUp(replica::getState);
+                                link.sendReports();
+                            },
+                            transport.getScheduler());
         }
     }
 
@@ -240,7 +283,14 @@ startIncarnation = transport.getLocalIdentity().incarnation();
     }
 
     private CompletableFuture<CommitResponse> sendOperations(List<Operation> operations, List<Long> writeIds) {
-        return new CommitAttempt(transport, link, CommitRequest.newBuilder().setChanges(ChangeWriter.encodeChanges(operations)).addAllWriteIds(writeIds).build()).start();
+        return new CommitAttempt(
+                        transport,
+                        link,
+                        CommitRequest.newBuilder()
+                                .setChanges(ChangeWriter.encodeChanges(operations))
+                                .addAllWriteIds(writeIds)
+                                .build())
+                .start();
     }
 
     private CompletableFuture<Void> waitForVersion(long version) {
@@ -248,14 +298,16 @@ startIncarnation = transport.getLocalIdentity().incarnation();
         if (getSnapshot().getVersion() >= version) {
             waiter.complete(null);
         }
-        return waiter.completeOnTimeout(null, LOCAL_APPLY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).whenComplete((_, _) -> versionWaiters.remove(version));
+        return waiter.completeOnTimeout(null, LOCAL_APPLY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .whenComplete((_, _) -> versionWaiters.remove(version));
     }
 
     private WorkerReport.Builder createReport() {
         boolean caughtUp = environment.isCaughtUp();
         MetadataState state = replica.getState();
         return WorkerReport.newBuilder()
-                .setCaughtUp(caughtUp).setStartIncarnation(startIncarnation)
+                .setCaughtUp(caughtUp)
+                .setStartIncarnation(startIncarnation)
                 .setApplied(state.getPosition())
                 .setDurable(replica.getDurablePosition())
                 .addAllWitnessNames(state.getWitnessNames())
@@ -263,7 +315,10 @@ startIncarnation = transport.getLocalIdentity().incarnation();
                 .setAddress(transport.getLocalAddress().toString());
     }
 
-    private List<NodeAddress> listLeaderAddress() {
+    /** An empty replica starts with the copy that synchronizeWithLeader makes. */
+private List<NodeAddress> listPublishers() { return getSnapshot().getVersion() == 0 ? List.of() : listLeaderAddress(); }
+
+private List<NodeAddress> listLeaderAddress() {
         CatalogLink.Leader leader = link.findLeader();
         return leader == null ? List.of() : List.of(leader.address());
     }
