@@ -2,6 +2,7 @@ package io.nyala.cli;
 
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
+import io.nyala.cli.sql.SqlCommand;
 import io.nyala.common.NyalaException;
 import io.nyala.daemon.config.NodeRole;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         version = "nyala 0.1.0",
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class, CertificateCommand.class})
+        subcommands = {ClusterCommand.class, SqlCommand.class, CertificateCommand.class})
 public final class NyalaCommand {
     private NyalaCommand() {}
 

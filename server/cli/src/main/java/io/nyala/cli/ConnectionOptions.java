@@ -1,0 +1,89 @@
+package io.nyala.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLDecoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import picocli.CommandLine.Option;
+
+/** The --url option of the commands that connect to a worker. */
+public final class ConnectionOptions {
+    private static final int DEFAULT_PORT = 5432;
+    private static final Set<String> DRIVER_PARAMETERS =
+            Set.of("user", "password", "sslmode", "sslrootcert", "options");
+
+    @Option(
+            names = "--url",
+            required = true,
+            defaultValue = "${env:NYALA_URL}",
+            paramLabel = "URL",
+            description =
+                    "A worker, as postgresql://USER[:PASSWORD]@HOST:PORT/nyala. The default is NYALA_URL. The password may come from PGPASSWORD or ~/.pgpass.")
+    private String url = "";
+
+    public Connection openConnection(String applicationName) throws SQLException {
+        return openConnection(url, applicationName);
+    }
+
+    /** @param url a libpq URI with one host */
+    public static Connection openConnection(String url, String applicationName) throws SQLException {
+        URI uri = parseUri(url);
+        Properties properties = new Properties();
+        properties.setProperty("ApplicationName", applicationName);
+        Optional.ofNullable(System.getenv("PGPASSWORD"))
+                .ifPresent(password -> properties.setProperty("password", password));
+        if (uri.getRawUserInfo() != null) {
+            String[] credentials = uri.getRawUserInfo().split(":", 2);
+            properties.setProperty("user", decodeText(credentials[0]));
+            if (credentials.length > 1) {
+                properties.setProperty("password", decodeText(credentials[1]));
+            }
+        }
+        for (String parameter :
+                uri.getRawQuery() == null ? new String[0] : uri.getRawQuery().split("&", -1)) {
+            String[] nameAndValue = parameter.split("=", 2);
+            if (nameAndValue.length < 2 || !DRIVER_PARAMETERS.contains(nameAndValue[0])) {
+                throw new NyalaException(
+                                SqlState.INVALID_PARAMETER_VALUE,
+                                "unsupported URL parameter \"" + nameAndValue[0] + "\"")
+                        .withHint("Supported parameters: " + String.join(", ", new TreeSet<>(DRIVER_PARAMETERS)) + ".");
+            }
+            properties.setProperty(nameAndValue[0], decodeText(nameAndValue[1]));
+        }
+        int port = uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort();
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + uri.getHost() + ":" + port
+                        + (uri.getRawPath().isEmpty() ? "/" : uri.getRawPath()),
+                properties);
+    }
+
+    /** The error does not repeat url, which may hold a password. */
+    private static URI parseUri(String url) {
+        NyalaException error = new NyalaException(
+                SqlState.INVALID_PARAMETER_VALUE,
+                "--url must have the form postgresql://USER[:PASSWORD]@HOST:PORT/nyala");
+        try {
+            URI uri = new URI(url);
+            if (uri.getHost() == null || !String.valueOf(uri.getScheme()).matches("postgres(ql)?")) {
+                throw error;
+            }
+            return uri;
+        } catch (URISyntaxException e) {
+            throw error;
+        }
+    }
+
+    private static String decodeText(String text) {
+        return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    }
+}

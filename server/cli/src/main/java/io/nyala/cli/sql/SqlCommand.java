@@ -1,0 +1,71 @@
+package io.nyala.cli.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.cli.ConnectionOptions;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** nyala sql. */
+@Command(name = "sql", description = "Runs SQL from -c, -f or standard input, or opens an interactive shell.")
+public final class SqlCommand implements Callable<Integer> {
+    @Mixin
+    private final ConnectionOptions connectionOptions = new ConnectionOptions();
+
+    @Option(
+            names = {"-c", "--command"},
+            paramLabel = "SQL",
+            description = "Statements to run. Stops at the first error.")
+    private @Nullable String sql;
+
+    @Option(
+            names = {"-f", "--file"},
+            paramLabel = "FILE",
+            description = "A file of statements to run. Stops at the first error.")
+    private @Nullable Path scriptFile;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            converter = OutputFormat.Converter.class,
+            description = "aligned (the default), csv or json.")
+    private OutputFormat format = OutputFormat.ALIGNED;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        if (sql != null && scriptFile != null) {
+            throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "-c and -f cannot be used together");
+        }
+        String script = scriptFile != null ? Files.readString(scriptFile) : sql;
+        try (Connection connection = connectionOptions.openConnection("nyala sql")) {
+            if (script == null && System.console() != null) {
+                try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
+                    return new InteractiveShell(connection, terminal, format).runLoop();
+                }
+            }
+            PrintWriter output = requireNonNull(spec).commandLine().getOut();
+            StatementRunner runner =
+                    new StatementRunner(connection, output, spec.commandLine().getErr(), format);
+            return runner.runScript(script != null ? script : new String(System.in.readAllBytes(), UTF_8)) ? 0 : 1;
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.nyala.cli.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SqlScriptTest {
+    @Test
+    void splitsAtSemicolonsOutsideQuotesAndComments() {
+        SqlScript script = SqlScript.splitText("""
+                -- leading; comment
+                SELECT ';', "a;b", E'\\';', $x$ ; $$ $x$ /* ; /* ; */ ; */ -- ;
+                ;; SELECT a$b$c; SELECT 2""");
+
+        assertThat(script.statements()).hasSize(2).last().isEqualTo("SELECT a$b$c");
+        assertThat(script.statements().getFirst()).startsWith("SELECT ';'").endsWith("-- ;\n");
+        assertThat(script.remainder()).isEqualTo("SELECT 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 'a;", "SELECT \"a;", "SELECT $$a;", "/* a;", "SELECT 1 -- a;"})
+    void keepsUnfinishedTextAsRemainder(String text) {
+        assertThat(SqlScript.splitText(text)).isEqualTo(new SqlScript(List.of(), text));
+    }
+
+    @Test
+    void ignoresTrailingComments() {
+        assertThat(SqlScript.splitText("SELECT 1; /* a */ -- b")).isEqualTo(new SqlScript(List.of("SELECT 1"), ""));
+    }
+}
