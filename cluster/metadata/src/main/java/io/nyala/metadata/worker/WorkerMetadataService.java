@@ -316,9 +316,11 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     /** An empty replica starts with the copy that synchronizeWithLeader makes. */
-private List<NodeAddress> listPublishers() { return getSnapshot().getVersion() == 0 ? List.of() : listLeaderAddress(); }
+    private List<NodeAddress> listPublishers() {
+        return getSnapshot().getVersion() == 0 ? List.of() : listLeaderAddress();
+    }
 
-private List<NodeAddress> listLeaderAddress() {
+    private List<NodeAddress> listLeaderAddress() {
         CatalogLink.Leader leader = link.findLeader();
         return leader == null ? List.of() : List.of(leader.address());
     }

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.cli.ConnectionOptions;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
@@ -57,7 +59,10 @@ public final class SqlCommand implements Callable<Integer> {
         }
         String script = scriptFile != null ? Files.readString(scriptFile) : sql;
         try (Connection connection = connectionOptions.openConnection("nyala sql")) {
-            if (script == null && System.console() != null) {
+            if (script == null
+                    && Optional.ofNullable(System.console())
+                            .filter(Console::isTerminal)
+                            .isPresent()) {
                 try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
                     return new InteractiveShell(connection, terminal, format).runLoop();
                 }
