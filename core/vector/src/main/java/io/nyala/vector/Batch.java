@@ -2,7 +2,6 @@ package io.nyala.vector;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Immutable columns of rowCount rows each. Producers aim for TARGET_ROW_COUNT rows; consumers accept any count. */
 public record Batch(Vector[] columns, int rowCount) {
@@ -42,7 +41,7 @@ public record Batch(Vector[] columns, int rowCount) {
         if (selectedCount == rowCount) {
             return this;
         }
-        return gatherRows(IntStream.range(firstRow, firstRow + selectedCount).toArray(), selectedCount);
+        return gatherRows(RowRanges.getRange(firstRow, selectedCount), selectedCount);
     }
 
     public long getRetainedBytes() {

@@ -40,6 +40,10 @@ public final class LongVectorBuilder extends VectorBuilder {
     @Override
     void copyValues(FlatVector source, int[] rows, int rowCount) {
         long[] sourceValues = ((LongVector) source).values();
+        if (RowRanges.isSequence(rows)) {
+            System.arraycopy(sourceValues, 0, values, size, rowCount);
+            return;
+        }
         for (int index = 0; index < rowCount; index++) {
             values[size + index] = sourceValues[rows[index]];
         }

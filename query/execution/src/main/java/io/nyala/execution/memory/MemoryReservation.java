@@ -26,6 +26,10 @@ public final class MemoryReservation implements AutoCloseable {
         updatePool(oldBytes, oldBytes + deltaBytes);
     }
 
+    public long getBytes() {
+        return usedBytes.get();
+    }
+
     @Override
     public void close() {
         setBytes(0);

@@ -1,11 +1,138 @@
 package io.nyala.execution.pipeline;
 
+import io.nyala.execution.task.TaskGroup;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
-/** A source, streaming operators and a sink. */
+/**
+ * A source, streaming operators and a sink, run by one or more instances. It is assembled by one thread and then
+ * scheduled; it starts when its dependencies have completed.
+ */
 public final class Pipeline {
     /** The future of a source or sink that need not wait. */
-    public static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
+    public static final CompletableFuture<Void> READY = TaskGroup.READY;
 
-    private Pipeline() {}
+    final TaskGroup group;
+    final SourceFactory source;
+    final NodeStatistics sourceStatistics;
+    final List<Stage> stages = new ArrayList<>();
+
+    private final List<CompletableFuture<?>> dependencies = new ArrayList<>();
+    private final List<BooleanSupplier> stopConditions = new ArrayList<>();
+    private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
+    private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
+    private final AtomicBoolean isSourceClosed = new AtomicBoolean();
+    private final InstanceCounts instanceCounts;
+    private int startedInstanceCount;
+    private int runningInstanceCount;
+
+    record Stage(Supplier<Operator> factory, NodeStatistics statistics) {}
+
+    public Pipeline(SourceFactory source, NodeContext context, InstanceCounts instanceCounts) {
+        this.group = context.group();
+        this.source = source;
+        this.sourceStatistics = context.statistics();
+        this.instanceCounts = instanceCounts;
+        group.registerResource(this::closeSource);
+    }
+
+    public void addOperator(Supplier<Operator> factory, NodeStatistics statistics) {
+        stages.add(new Stage(factory, statistics));
+    }
+
+    public void addDependency(CompletableFuture<?> dependency) {
+        dependencies.add(dependency);
+    }
+
+    /** Stops reading the source once condition holds. It is polled after the dependencies have completed. */
+    public void addStopCondition(BooleanSupplier condition) {
+        stopConditions.add(condition);
+    }
+
+    /** Completes when every instance has finished its sink. Never completes if the group stops first. */
+    public CompletableFuture<Void> getCompletionFuture() {
+        return completionFuture;
+    }
+
+    /** Connects pipelines to sink and schedules them. The future completes when the sink's result is usable. */
+    public static CompletableFuture<Void> schedulePipelines(
+            List<Pipeline> pipelines, SinkFactory sink, NodeContext context) {
+        context.group().registerResource(sink);
+        CompletableFuture<?>[] completions = new CompletableFuture<?>[pipelines.size()];
+        for (int index = 0; index < completions.length; index++) {
+            Pipeline pipeline = pipelines.get(index);
+            completions[index] = pipeline.completionFuture;
+            CompletableFuture<?> startFuture =
+                    CompletableFuture.allOf(pipeline.dependencies.toArray(new CompletableFuture<?>[0]));
+            context.group().submitAction(startFuture, () -> pipeline.startInstances(sink, context.statistics()));
+        }
+        return CompletableFuture.allOf(completions).thenCompose(_ -> {
+            long startNanos = System.nanoTime();
+            CompletableFuture<?> future = sink.finishInput();
+            context.statistics().addCpuNanos(System.nanoTime() - startNanos);
+            return CompletableFuture.allOf(future);
+        });
+    }
+
+    /** Starts instances until there are as many as the source can use; that number may grow as it is read. */
+    void addInstances(SinkFactory sink, NodeStatistics sinkStatistics) {
+        int targetCount = instanceCounts.chooseCount(source, group.getThreadCount());
+        int firstIndex;
+        synchronized (this) {
+            firstIndex = startedInstanceCount;
+            startedInstanceCount = Math.max(firstIndex, targetCount);
+            runningInstanceCount += startedInstanceCount - firstIndex;
+        }
+        for (int index = firstIndex; index < targetCount; index++) {
+            group.submitTask(new PipelineTask(this, sink, sinkStatistics), index >= group.getThreadCount());
+        }
+    }
+
+    void finishInstance() {
+        synchronized (this) {
+            if (--runningInstanceCount > 0) {
+                return;
+            }
+        }
+        finishPipeline();
+    }
+
+    /** Returns whether no more input is needed, and then also wakes the instances that wait for input. */
+    boolean checkStopConditions() {
+        for (int index = 0; index < stopConditions.size(); index++) {
+            if (stopConditions.get(index).getAsBoolean()) {
+                stopFuture.complete(null);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns a future that completes normally when inputFuture completes in any way, or a stop condition holds. */
+    CompletableFuture<?> awaitInputOrStop(CompletableFuture<?> inputFuture) {
+        return CompletableFuture.anyOf(inputFuture, stopFuture).exceptionally(_ -> null);
+    }
+
+    private void startInstances(SinkFactory sink, NodeStatistics sinkStatistics) {
+        if (sink.isSatisfied() || checkStopConditions()) {
+            finishPipeline();
+        } else {
+            addInstances(sink, sinkStatistics);
+        }
+    }
+
+    private void finishPipeline() {
+        closeSource();
+        completionFuture.complete(null);
+    }
+
+    private void closeSource() {
+        if (isSourceClosed.compareAndSet(false, true)) {
+            source.close();
+        }
+    }
 }

@@ -1,0 +1,65 @@
+package io.nyala.execution;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.task.TaskScheduler;
+import io.nyala.function.EvaluationContext;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs the fragments of all queries on one worker, on one thread pool and within one memory pool. Thread-safe. */
+public final class ExecutionEngine implements AutoCloseable {
+    private final ExecutionConfig config;
+    private final TableAccess tableAccess;
+    private final TaskScheduler scheduler;
+    private final MemoryPool memoryPool;
+    private final Set<QueryExecution> runningQueries = ConcurrentHashMap.newKeySet();
+
+    public ExecutionEngine(ExecutionConfig config, TableAccess tableAccess) {
+        this.config = config;
+        this.tableAccess = tableAccess;
+        scheduler = new TaskScheduler(config.threadCount());
+        memoryPool = new MemoryPool(config.memoryLimitBytes());
+    }
+
+    /** Starts this node's part of a query attempt, and returns at once. Errors arrive through the handle. */
+    public QueryHandle startQuery(List<FragmentAssignment> assignments, EvaluationContext evaluationContext) {
+        QueryExecution query = new QueryExecution(
+                scheduler.createQueue(), memoryPool, config.queryMemoryLimitBytes(), runningQueries::remove);
+        runningQueries.add(query);
+        query.startFragments(assignments, tableAccess, evaluationContext);
+        return query;
+    }
+
+    public int getThreadCount() {
+        return config.threadCount();
+    }
+
+    public long getMemoryLimitBytes() {
+        return config.memoryLimitBytes();
+    }
+
+    public long getReservedBytes() {
+        return memoryPool.getReservedBytes();
+    }
+
+    /** Returns the number of tasks that wait for a thread. */
+    public int getRunnableTaskCount() {
+        return scheduler.getRunnableTaskCount();
+    }
+
+    public int getRunningQueryCount() {
+        return runningQueries.size();
+    }
+
+    /** Cancels the running queries. The threads exit when those have stopped. */
+    @Override
+    public void close() {
+        for (QueryExecution query : runningQueries) {
+            query.cancelQuery(new NyalaException(SqlState.ADMIN_SHUTDOWN, "the worker is shutting down"));
+        }
+        scheduler.close();
+    }
+}

@@ -1,0 +1,122 @@
+package io.nyala.execution;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.execution.exchange.ExchangeSink;
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.memory.QueryMemory;
+import io.nyala.execution.task.TaskGroup;
+import io.nyala.execution.task.TaskScheduler;
+import io.nyala.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The fragments of one query attempt on this node. The first error stops all of them. */
+final class QueryExecution implements QueryHandle {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecution.class);
+
+    private final long startNanos = System.nanoTime();
+    private final TaskScheduler.QueryQueue queue;
+    private final QueryMemory memory;
+    private final Consumer<QueryExecution> endListener;
+    private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
+    private final AtomicReference<NyalaException> failure = new AtomicReference<>();
+    private volatile List<FragmentExecution> fragments = List.of();
+
+    QueryExecution(
+            TaskScheduler.QueryQueue queue,
+            MemoryPool memoryPool,
+            long memoryLimitBytes,
+            Consumer<QueryExecution> endListener) {
+        this.queue = queue;
+        this.endListener = endListener;
+        this.memory = memoryPool.registerQuery(memoryLimitBytes, this::cancelQuery);
+    }
+
+    void startFragments(List<FragmentAssignment> assignments, TableAccess tableAccess, EvaluationContext context) {
+        List<FragmentExecution> executions = new ArrayList<>(assignments.size());
+        CompletableFuture<?>[] endFutures = new CompletableFuture<?>[assignments.size()];
+        for (FragmentAssignment assignment : assignments) {
+            ExchangeSink sink = assignment.sink();
+            TaskGroup group = new TaskGroup(queue, this::reportError, sink::isAbandoned);
+            FragmentExecution fragment = new FragmentExecution(assignment, group, startNanos);
+            endFutures[executions.size()] = group.getTerminationFuture().thenRun(() -> endFragment(fragment, sink));
+            executions.add(fragment);
+        }
+        fragments = executions;
+        CompletableFuture.allOf(endFutures).thenRun(this::endQuery);
+        // One task compiles every fragment, so that a small query wakes one thread.
+        TaskGroup compilationGroup = new TaskGroup(queue, this::reportError, () -> false);
+        compilationGroup.submitAction(TaskGroup.READY, () -> {
+            for (int index = 0; index < executions.size(); index++) {
+                executions.get(index).startPipelines(assignments.get(index), tableAccess, memory, context);
+            }
+        });
+        if (failure.get() != null) {
+            executions.forEach(FragmentExecution::stopTasks);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> getCompletionFuture() {
+        return completionFuture;
+    }
+
+    @Override
+    public void cancelQuery(NyalaException cause) {
+        if (failure.compareAndSet(null, cause)) {
+            fragments.forEach(FragmentExecution::stopTasks);
+        }
+    }
+
+    @Override
+    public ExecutionStatistics getStatistics() {
+        List<ExecutionStatistics.FragmentStatistics> fragmentStatistics = new ArrayList<>();
+        long scannedRowCount = 0;
+        for (FragmentExecution fragment : fragments) {
+            fragmentStatistics.add(fragment.getStatistics());
+            scannedRowCount += fragment.getScannedRowCount();
+        }
+        return new ExecutionStatistics(
+                queue.getCpuNanos(),
+                queue.getQueuedNanos(),
+                memory.getPeakBytes(),
+                scannedRowCount,
+                fragmentStatistics);
+    }
+
+    private void reportError(Throwable error) {
+        NyalaException exception = NyalaException.from(error);
+        if (exception.getSqlState() == SqlState.INTERNAL_ERROR) {
+            LOGGER.error("Internal error in a query fragment", error);
+        }
+        cancelQuery(exception);
+    }
+
+    private void endFragment(FragmentExecution fragment, ExchangeSink sink) {
+        try {
+            fragment.recordEnd();
+            if (failure.get() == null) {
+                sink.finishOutput();
+            }
+        } catch (Throwable error) {
+            reportError(error);
+        }
+    }
+
+    private void endQuery() {
+        memory.close();
+        endListener.accept(this);
+        NyalaException cause = failure.get();
+        if (cause == null) {
+            completionFuture.complete(null);
+        } else {
+            completionFuture.completeExceptionally(cause);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package io.nyala.execution.aggregate;
+
+import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.buffer.RowPartitioner;
+import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.hash.KeyHasher;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.Sink;
+import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.pipeline.SupplierSource;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SINGLE and FINAL steps. Each instance pre-aggregates into its own table. While the tables stay small, they are
+ * merged into one at the end. Otherwise states and bypassed rows go to hash partitions, which the instances of the next
+ * pipeline merge and emit independently. Calls with DISTINCT or ORDER BY send all their rows to the partitions.
+ */
+public final class Aggregation implements SinkFactory {
+    private static final int PARTITION_COUNT = 64;
+
+    /** A finished instance with more groups, or unmergeable rows, partitions them itself. */
+    private static final int MAX_UNPARTITIONED_COUNT = 8 * 1024;
+
+    private final AggregateLayout layout;
+    private final NodeContext context;
+    private final AtomicInteger sinkCount = new AtomicInteger();
+    private final Queue<GroupAggregator> smallTables = new ConcurrentLinkedQueue<>();
+    private final RowStore smallInput;
+    private final Queue<AggregatePartition> unclaimedPartitions = new ConcurrentLinkedQueue<>();
+    private List<AggregatePartition> partitions = List.of();
+
+    public Aggregation(AggregateLayout layout, NodeContext context) {
+        this.layout = layout;
+        this.context = context;
+        smallInput = new RowStore(Columns.getTypes(layout.getInputColumns()), context);
+    }
+
+    @Override
+    public Sink createSink() {
+        sinkCount.incrementAndGet();
+        return new InstanceSink();
+    }
+
+    @Override
+    public CompletableFuture<?> finishInput() {
+        if (isPartitioned()) {
+            for (GroupAggregator table = smallTables.poll(); table != null; table = smallTables.poll()) {
+                partitionStates(table);
+            }
+            try (RowPartitioner partitioner = createPartitioner(false)) {
+                smallInput.getBatches().forEach(partitioner::addBatch);
+                partitioner.flushPartitions();
+            }
+            unclaimedPartitions.addAll(partitions);
+        } else {
+            GroupAggregator merged =
+                    smallTables.isEmpty() ? new GroupAggregator(layout, context) : smallTables.remove();
+            for (GroupAggregator table = smallTables.poll(); table != null; table = smallTables.poll()) {
+                table.drainStates().forEachBatch(merged::mergeStates);
+            }
+            smallInput.getBatches().forEach(merged::addInput);
+            smallTables.add(merged);
+        }
+        smallInput.close();
+        return Pipeline.READY;
+    }
+
+    /** Returns the source of the results, for use after finishInput. */
+    public SourceFactory createSourceFactory() {
+        return new SourceFactory() {
+            @Override
+            public int getUsefulInstanceCount() {
+                return unclaimedPartitions.size();
+            }
+
+            @Override
+            public Source createSource() {
+                return new SupplierSource(new ResultReader());
+            }
+        };
+    }
+
+    private synchronized boolean isPartitioned() {
+        return !partitions.isEmpty();
+    }
+
+    private synchronized List<AggregatePartition> getOrCreatePartitions() {
+        if (partitions.isEmpty()) {
+            partitions = Stream.generate(() -> new AggregatePartition(layout, context))
+                    .limit(layout.getKeyCount() == 0 ? 1 : PARTITION_COUNT)
+                    .toList();
+        }
+        return partitions;
+    }
+
+    private RowPartitioner createPartitioner(boolean holdsStates) {
+        List<AggregatePartition> targets = getOrCreatePartitions();
+        return new RowPartitioner(
+                holdsStates ? layout.getStateTypes() : Columns.getTypes(layout.getInputColumns()),
+                RowRanges.getRange(0, layout.getKeyCount()),
+                targets.size(),
+                KeyHasher.PARTITION_SEED,
+                context.createReservation(),
+                (partition, batch) -> targets.get(partition).addBatch(batch, holdsStates));
+    }
+
+    private void partitionStates(GroupAggregator table) {
+        try (RowPartitioner partitioner = createPartitioner(true)) {
+            table.drainStates().forEachBatch(partitioner::addBatch);
+            partitioner.flushPartitions();
+        }
+    }
+
+    private final class InstanceSink implements Sink {
+        private final boolean isMergeable = layout.isMergeable();
+        private final PreAggregator preAggregator = new PreAggregator(layout, context);
+        private final RowStore firstRows = new RowStore(Columns.getTypes(layout.getInputColumns()), context);
+        private @Nullable RowPartitioner inputPartitioner;
+
+        @Override
+        public void pushBatch(Batch batch) {
+            if (isMergeable && preAggregator.tryAddInput(batch)) {
+                GroupAggregator table = preAggregator.takeFullTable();
+                if (table != null) {
+                    flushInput();
+                    partitionStates(table);
+                }
+            } else if (!isMergeable && inputPartitioner == null && firstRows.getRowCount() < MAX_UNPARTITIONED_COUNT) {
+                firstRows.addBatch(batch);
+            } else {
+                if (inputPartitioner == null) {
+                    inputPartitioner = createPartitioner(false);
+                    firstRows.getBatches().forEach(inputPartitioner::addBatch);
+                    firstRows.close();
+                }
+                inputPartitioner.addBatch(batch);
+            }
+        }
+
+        @Override
+        public boolean finishInput() {
+            flushInput();
+            firstRows.getBatches().forEach(smallInput::addBatch);
+            GroupAggregator table = preAggregator.takeTable();
+            if (table != null && table.getGroupCount() > MAX_UNPARTITIONED_COUNT && sinkCount.get() > 1) {
+                partitionStates(table);
+            } else if (table != null) {
+                smallTables.add(table);
+            }
+            return true;
+        }
+
+        @Override
+        public void close() {
+            preAggregator.close();
+            firstRows.close();
+            if (inputPartitioner != null) {
+                inputPartitioner.close();
+            }
+        }
+
+        private void flushInput() {
+            if (inputPartitioner != null) {
+                inputPartitioner.flushPartitions();
+            }
+        }
+    }
+
+    private final class ResultReader implements SupplierSource.BatchSupplier {
+        private @Nullable AggregatePartition partition;
+        private SupplierSource.@Nullable BatchSupplier results;
+
+        @Override
+        public @Nullable Batch getNextBatch() {
+            Batch batch = results == null ? null : results.getNextBatch();
+            if (batch != null) {
+                return batch;
+            }
+            results = null;
+            if (partition != null && partition.mergeNextBatch()) {
+                return Batches.EMPTY;
+            }
+            GroupAggregator table = partition == null ? smallTables.poll() : partition.takeTable();
+            partition = table == null ? unclaimedPartitions.poll() : null;
+            results = table == null ? null : table.drainResults();
+            return table == null && partition == null ? null : Batches.EMPTY;
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.nyala.execution.aggregate;
+
+import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.hash.GroupTable;
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.SupplierSource;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Groups and the state of every call for each. Without keys there is always one group. Not thread-safe. */
+final class GroupAggregator implements AutoCloseable {
+    private final AggregateLayout layout;
+    private final MemoryReservation tableReservation;
+    private final MemoryReservation stateReservation;
+    private final @Nullable GroupTable table;
+    private final CallState[] calls;
+    private int[] groupIds = new int[0];
+
+    GroupAggregator(AggregateLayout layout, NodeContext context) {
+        this.layout = layout;
+        tableReservation = context.createReservation();
+        stateReservation = context.createReservation();
+        table = layout.getKeyCount() == 0
+                ? null
+                : GroupTable.create(Columns.getTypes(layout.node.keys()), tableReservation);
+        calls = new CallState[layout.functions.size()];
+        for (int index = 0; index < calls.length; index++) {
+            calls[index] = new CallState(layout, index, context);
+        }
+    }
+
+    /** Returns a state batch with one group per row of an input batch. */
+    static Batch convertToStates(Batch batch, AggregateLayout layout, NodeContext context) {
+        if (layout.readsStates()) {
+            return batch;
+        }
+        Vector[] columns = Arrays.copyOf(batch.columns(), layout.getKeyCount());
+        for (int index = 0; index < layout.functions.size(); index++) {
+            try (CallState call = new CallState(layout, index, context)) {
+                call.addRows(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount());
+                columns = Batches.joinColumns(columns, call.accumulator.getStates(0, batch.rowCount()));
+            }
+        }
+        return new Batch(columns, batch.rowCount());
+    }
+
+    int getGroupCount() {
+        return table == null ? 1 : table.getGroupCount();
+    }
+
+    long getRetainedBytes() {
+        return tableReservation.getBytes() + stateReservation.getBytes();
+    }
+
+    /** Adds a batch of the node's input. */
+    void addInput(Batch batch) {
+        if (layout.readsStates()) {
+            mergeStates(batch);
+            return;
+        }
+        int[] rowGroups = assignGroups(batch);
+        for (CallState call : calls) {
+            call.addRows(batch, rowGroups, getGroupCount());
+        }
+        updateReservation();
+    }
+
+    void mergeStates(Batch batch) {
+        int[] rowGroups = assignGroups(batch);
+        int firstColumn = layout.getKeyCount();
+        for (int index = 0; index < calls.length; index++) {
+            int endColumn =
+                    firstColumn + layout.functions.get(index).getStateTypes().size();
+            Vector[] states = Arrays.copyOfRange(batch.columns(), firstColumn, endColumn);
+            calls[index].accumulator.mergeStates(rowGroups, getGroupCount(), states, batch.rowCount());
+            firstColumn = endColumn;
+        }
+        updateReservation();
+    }
+
+    /** Returns a reader of the keys and states of all groups, which closes this object at its end. */
+    SupplierSource.BatchSupplier drainStates() {
+        return drainGroups(true);
+    }
+
+    /** Like drainStates, with the result of each call. */
+    SupplierSource.BatchSupplier drainResults() {
+        for (CallState call : calls) {
+            call.finishInput(getGroupCount());
+        }
+        updateReservation();
+        return drainGroups(false);
+    }
+
+    @Override
+    public void close() {
+        tableReservation.close();
+        stateReservation.close();
+        for (CallState call : calls) {
+            call.close();
+        }
+    }
+
+    private SupplierSource.BatchSupplier drainGroups(boolean emitsStates) {
+        Vector[] keys = table == null ? new Vector[0] : table.getKeys();
+        AtomicInteger nextGroup = new AtomicInteger();
+        return () -> {
+            int firstGroup = nextGroup.getAndAdd(Batch.TARGET_ROW_COUNT);
+            int groupCount = Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroup);
+            if (groupCount <= 0) {
+                close();
+                return null;
+            }
+            Vector[] columns = new Batch(keys, getGroupCount())
+                    .sliceRows(firstGroup, groupCount)
+                    .columns();
+            for (CallState call : calls) {
+                Vector[] outputs = emitsStates
+                        ? call.accumulator.getStates(firstGroup, groupCount)
+                        : new Vector[] {call.accumulator.getResults(firstGroup, groupCount)};
+                columns = Batches.joinColumns(columns, outputs);
+            }
+            return new Batch(columns, groupCount);
+        };
+    }
+
+    private int @Nullable [] assignGroups(Batch batch) {
+        if (table == null) {
+            return null;
+        }
+        if (groupIds.length < batch.rowCount()) {
+            groupIds = new int[batch.rowCount()];
+        }
+        table.assignGroups(
+                Arrays.copyOf(batch.columns(), layout.getKeyCount(), Vector[].class), batch.rowCount(), groupIds);
+        return groupIds;
+    }
+
+    private void updateReservation() {
+        long byteCount = 0;
+        for (CallState call : calls) {
+            byteCount += call.accumulator.getRetainedBytes();
+        }
+        stateReservation.setBytes(byteCount);
+    }
+}

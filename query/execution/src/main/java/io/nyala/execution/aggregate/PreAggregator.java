@@ -1,0 +1,78 @@
+package io.nyala.execution.aggregate;
+
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.vector.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance's aggregation of bounded size ahead of a merge. A full table is handed to the caller. If it reduced the
+ * row count too little to pay for itself, the following rows bypass it, and it is tried again later.
+ */
+final class PreAggregator implements AutoCloseable {
+    private static final int SAMPLE_GROUP_COUNT = 48 * 1024;
+    private static final double MAX_SAMPLE_GROUPS_PER_ROW = 0.93;
+    private static final int MAX_GROUP_COUNT = 250 * 1024;
+    private static final double MAX_GROUPS_PER_ROW = 0.6;
+    private static final long MAX_RETAINED_BYTES = 32 << 20;
+    private static final long BYPASSED_ROW_COUNT = 4 << 20;
+
+    private final AggregateLayout layout;
+    private final NodeContext context;
+    private @Nullable GroupAggregator aggregator;
+    private long aggregatedRowCount;
+    private long remainingBypassCount;
+
+    PreAggregator(AggregateLayout layout, NodeContext context) {
+        this.layout = layout;
+        this.context = context;
+    }
+
+    /** Aggregates batch, or returns false if the caller has to pass it on unaggregated. */
+    boolean tryAddInput(Batch batch) {
+        if (remainingBypassCount > 0) {
+            remainingBypassCount -= batch.rowCount();
+            return false;
+        }
+        if (aggregator == null) {
+            aggregator = new GroupAggregator(layout, context);
+            aggregatedRowCount = 0;
+        }
+        aggregator.addInput(batch);
+        aggregatedRowCount += batch.rowCount();
+        return true;
+    }
+
+    /** Transfers the table to the caller if it is full or useless. */
+    @Nullable
+    GroupAggregator takeFullTable() {
+        int groupCount = aggregator == null ? 0 : aggregator.getGroupCount();
+        if (aggregator == null || groupCount < Batch.TARGET_ROW_COUNT) {
+            return null;
+        }
+        double groupsPerRow = (double) groupCount / aggregatedRowCount;
+        boolean isFull = groupCount >= MAX_GROUP_COUNT || aggregator.getRetainedBytes() >= MAX_RETAINED_BYTES;
+        boolean isUseless = isFull
+                ? groupsPerRow > MAX_GROUPS_PER_ROW
+                : groupCount >= SAMPLE_GROUP_COUNT && groupsPerRow > MAX_SAMPLE_GROUPS_PER_ROW;
+        if (isUseless) {
+            remainingBypassCount = BYPASSED_ROW_COUNT;
+            context.addToCounter("pre-aggregation bypasses", 1);
+        }
+        return isFull || isUseless ? takeTable() : null;
+    }
+
+    /** Transfers the table to the caller, if there is one. */
+    @Nullable
+    GroupAggregator takeTable() {
+        GroupAggregator table = aggregator;
+        aggregator = null;
+        return table;
+    }
+
+    @Override
+    public void close() {
+        if (aggregator != null) {
+            aggregator.close();
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.nyala.execution.buffer;
+
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.DictionaryVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Accumulates the values of one column. Strings stay dictionary-encoded while their dictionaries are small. */
+public final class ColumnBuffer {
+    private static final int MAX_MERGED_DICTIONARY_SIZE = 4096;
+    private static final int[] NO_IDS = new int[0];
+
+    private final DataType type;
+    private final int expectedRowCount;
+    private @Nullable VectorBuilder flatValues;
+
+    /** The distinct dictionary instances so far, concatenated, and the offset of each in the concatenation. */
+    private final IdentityHashMap<FlatVector, Integer> dictionaryOffsets = new IdentityHashMap<>(2);
+
+    private @Nullable FlatVector firstDictionary;
+    private @Nullable VectorBuilder mergedDictionary;
+    private int[] ids = NO_IDS;
+    private int idCount;
+
+    public ColumnBuffer(DataType type, int expectedRowCount) {
+        this.type = type;
+        this.expectedRowCount = expectedRowCount;
+    }
+
+    /** Returns the values at columnIndex of all batches, which have rowCount rows together. */
+    public static Vector concatenateColumn(List<Batch> batches, int columnIndex, DataType type, int rowCount) {
+        if (batches.size() == 1) {
+            return batches.getFirst().getColumn(columnIndex);
+        }
+        ColumnBuffer buffer = new ColumnBuffer(type, rowCount);
+        for (Batch batch : batches) {
+            buffer.appendRows(batch.getColumn(columnIndex), RowRanges.getSequence(batch.rowCount()), batch.rowCount());
+        }
+        return buffer.build();
+    }
+
+    public void appendRows(Vector source, int[] rows, int rowCount) {
+        if (flatValues == null && !(source instanceof FlatVector)) {
+            int offset = findDictionaryOffset(Batches.getValues(source), rowCount);
+            if (offset >= 0) {
+                appendIds(Batches.getValueIndexes(source), rows, rowCount, offset);
+                return;
+            }
+        }
+        if (flatValues == null) {
+            VectorBuilder builder = VectorBuilder.create(type, expectedRowCount);
+            if (idCount > 0) {
+                builder.appendVector(build());
+            }
+            flatValues = builder;
+            ids = NO_IDS;
+        }
+        flatValues.appendRows(source, rows, rowCount);
+    }
+
+    public Vector build() {
+        if (flatValues != null) {
+            return flatValues.build();
+        }
+        FlatVector dictionary = mergedDictionary == null ? firstDictionary : mergedDictionary.build();
+        return dictionary == null
+                ? VectorBuilder.create(type, 0).build()
+                : new DictionaryVector(dictionary, ids, idCount);
+    }
+
+    public long getRetainedBytes() {
+        if (flatValues != null) {
+            return flatValues.getRetainedBytes();
+        }
+        return firstDictionary == null ? 0 : Batches.getOwnedBytes(firstDictionary, ids.length);
+    }
+
+    /** Returns the offset to add to the ids of dictionary, or -1 if the column should become flat. */
+    private int findDictionaryOffset(FlatVector dictionary, int rowCount) {
+        Integer knownOffset = dictionaryOffsets.get(dictionary);
+        if (knownOffset != null) {
+            return knownOffset;
+        }
+        if (!Batches.isShareable(dictionary)) {
+            return -1;
+        }
+        int offset = 0;
+        if (firstDictionary == null) {
+            firstDictionary = dictionary;
+        } else {
+            offset = mergedDictionary == null ? firstDictionary.size() : mergedDictionary.size();
+            if (offset + dictionary.size() > Math.min(MAX_MERGED_DICTIONARY_SIZE, (idCount + rowCount) / 2)) {
+                return -1;
+            }
+            if (mergedDictionary == null) {
+                mergedDictionary = VectorBuilder.create(type, offset + dictionary.size());
+                mergedDictionary.appendVector(firstDictionary);
+            }
+            mergedDictionary.appendVector(dictionary);
+        }
+        dictionaryOffsets.put(dictionary, offset);
+        return offset;
+    }
+
+    private void appendIds(int[] sourceIds, int[] rows, int rowCount, int offset) {
+        if (rowCount > ids.length - idCount) {
+            ids = Arrays.copyOf(ids, Math.max(expectedRowCount, Math.max(idCount + rowCount, ids.length * 2)));
+        }
+        int[] targetIds = ids;
+        int firstIndex = idCount;
+        for (int index = 0; index < rowCount; index++) {
+            targetIds[firstIndex + index] = sourceIds[rows[index]] + offset;
+        }
+        idCount += rowCount;
+    }
+}

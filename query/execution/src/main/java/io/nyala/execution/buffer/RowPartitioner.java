@@ -1,0 +1,136 @@
+package io.nyala.execution.buffer;
+
+import io.nyala.execution.hash.KeyHasher;
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.RowRanges;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Distributes rows over partitions by key hash, and emits each partition's rows in compact batches. Not thread-safe. */
+public final class RowPartitioner implements AutoCloseable {
+    private static final int MAX_BUFFERED_ROW_COUNT = 128 * 1024;
+    private static final int MIN_BATCH_ROW_COUNT = 512;
+    private static final long MAX_BATCH_BYTES = 1 << 20;
+
+    private final List<DataType> types;
+    private final int[] keyIndexes;
+    private final long seed;
+    private final PartitionConsumer consumer;
+    private final MemoryReservation reservation;
+    private final @Nullable BatchBuffer[] buffers;
+    private final int batchRowCount;
+    private long[] hashes = new long[0];
+    private boolean hasFilledBuffer;
+
+    @FunctionalInterface
+    public interface PartitionConsumer {
+        void acceptBatch(int partitionIndex, Batch batch);
+    }
+
+    /** @param seed one of the seeds in KeyHasher */
+    public RowPartitioner(
+            List<DataType> types,
+            int[] keyIndexes,
+            int partitionCount,
+            long seed,
+            MemoryReservation reservation,
+            PartitionConsumer consumer) {
+        this.types = types;
+        this.keyIndexes = keyIndexes;
+        this.seed = seed;
+        this.reservation = reservation;
+        this.consumer = consumer;
+        buffers = new BatchBuffer[partitionCount];
+        batchRowCount =
+                Math.clamp(MAX_BUFFERED_ROW_COUNT / partitionCount, MIN_BATCH_ROW_COUNT, Batch.TARGET_ROW_COUNT);
+    }
+
+    public void addBatch(Batch batch) {
+        int rowCount = batch.rowCount();
+        if (buffers.length == 1) {
+            if (rowCount >= batchRowCount / 2) {
+                flushPartitions();
+                consumer.acceptBatch(0, Batches.compactBatch(batch, types));
+            } else {
+                appendRows(0, batch, RowRanges.getSequence(rowCount), rowCount);
+            }
+        } else {
+            scatterRows(batch);
+        }
+        long byteCount = 0;
+        for (int partition = 0; partition < buffers.length; partition++) {
+            BatchBuffer buffer = buffers[partition];
+            long bufferBytes = buffer == null ? 0 : buffer.getRetainedBytes();
+            if (bufferBytes > MAX_BATCH_BYTES) {
+                flushPartition(partition);
+            } else {
+                byteCount += bufferBytes;
+            }
+        }
+        reservation.setBytes(byteCount);
+    }
+
+    /** Emits every buffered row. */
+    public void flushPartitions() {
+        for (int partition = 0; partition < buffers.length; partition++) {
+            flushPartition(partition);
+        }
+    }
+
+    @Override
+    public void close() {
+        reservation.close();
+    }
+
+    private void scatterRows(Batch batch) {
+        int rowCount = batch.rowCount();
+        if (hashes.length < rowCount) {
+            hashes = new long[rowCount];
+        }
+        KeyHasher.hashRows(Batches.selectColumns(batch, keyIndexes), rowCount, seed, hashes);
+        int[] counts = new int[buffers.length];
+        int[][] partitionRows = new int[buffers.length][];
+        Arrays.fill(partitionRows, new int[0]);
+        int initialCapacity = rowCount / buffers.length * 5 / 4 + 16;
+        long[] rowHashes = hashes;
+        for (int row = 0; row < rowCount; row++) {
+            int partition = KeyHasher.reduceHash(rowHashes[row], counts.length);
+            int count = counts[partition]++;
+            if (count == partitionRows[partition].length) {
+                partitionRows[partition] =
+                        Arrays.copyOf(partitionRows[partition], Math.max(initialCapacity, count * 2));
+            }
+            partitionRows[partition][count] = row;
+        }
+        for (int partition = 0; partition < buffers.length; partition++) {
+            if (counts[partition] > 0) {
+                appendRows(partition, batch, partitionRows[partition], counts[partition]);
+            }
+        }
+    }
+
+    private void appendRows(int partition, Batch batch, int[] rows, int rowCount) {
+        BatchBuffer buffer = buffers[partition];
+        if (buffer != null && buffer.getRowCount() + rowCount > batchRowCount) {
+            flushPartition(partition);
+            hasFilledBuffer = true;
+            buffer = null;
+        }
+        if (buffer == null) {
+            buffer = new BatchBuffer(types, hasFilledBuffer ? Math.max(batchRowCount, rowCount) : rowCount);
+            buffers[partition] = buffer;
+        }
+        buffer.appendRows(batch, rows, rowCount);
+    }
+
+    private void flushPartition(int partition) {
+        BatchBuffer buffer = buffers[partition];
+        if (buffer != null) {
+            buffers[partition] = null;
+            consumer.acceptBatch(partition, buffer.build());
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.nyala.execution.buffer;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.RangeSourceFactory;
+import io.nyala.execution.pipeline.Sink;
+import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.pipeline.SupplierSource;
+import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** Retained rows, charged to the query's memory until close. Thread-safe. */
+public final class RowStore implements AutoCloseable {
+    /** Row indexes are ints, and hash tables have up to four slots per row. */
+    private static final int MAX_ROW_COUNT = 1 << 28;
+
+    private final List<DataType> types;
+    private final NodeContext context;
+    private final MemoryReservation reservation;
+    private List<Batch> batches = new ArrayList<>();
+    private int rowCount;
+    
+
+    public RowStore(List<DataType> types, NodeContext context) {
+        this.types = types;
+        this.context = context;
+        this.reservation = context.createReservation();
+    }
+
+    public void addBatch(Batch batch) {
+        Batch compactBatch = Batches.compactBatch(batch, types);
+        long batchBytes = Batches.getOwnedBytes(compactBatch);
+        reservation.addBytes(batchBytes);
+        synchronized (this) {
+            if (batch.rowCount() > MAX_ROW_COUNT - rowCount) {
+                throw new NyalaException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: one operator holds more than " + MAX_ROW_COUNT + " rows on one worker");
+            }
+            batches.add(compactBatch);
+            rowCount += batch.rowCount();
+            
+        }
+    }
+
+    public synchronized int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the batches. No batch may be added while the list is in use. */
+    public synchronized List<Batch> getBatches() {
+        return batches;
+    }
+
+    /** Returns a sink that adds to this store and then runs finishAction. */
+    public SinkFactory createSinkFactory(Supplier<CompletableFuture<?>> finishAction) {
+        return new SinkFactory() {
+            @Override
+            public Sink createSink() {
+                return new Sink() {
+                    @Override
+                    public void pushBatch(Batch batch) {
+                        addBatch(batch);
+                    }
+
+                    @Override
+                    public boolean finishInput() {
+                        return true;
+                    }
+                };
+            }
+
+            @Override
+            public CompletableFuture<?> finishInput() {
+                return finishAction.get();
+            }
+        };
+    }
+
+    /** Returns a source of the stored batches, for use after the last addBatch. */
+    public SourceFactory createSourceFactory() {
+        AtomicInteger nextIndex = new AtomicInteger();
+        return new SourceFactory() {
+            @Override
+            public int getUsefulInstanceCount() {
+                return RangeSourceFactory.getInstanceCount(getRowCount());
+            }
+
+            @Override
+            public Source createSource() {
+                List<Batch> storedBatches = getBatches();
+                return new SupplierSource(() -> {
+                    int index = nextIndex.getAndIncrement();
+                    return index < storedBatches.size() ? storedBatches.get(index) : null;
+                });
+            }
+        };
+    }
+
+    /** Replaces the stored batches by one, on the calling thread, and returns it. */
+    public Batch concatenateBatches() {
+        Vector[] columns = new Vector[types.size()];
+        for (int index = 0; index < columns.length; index++) {
+            context.checkCancellation();
+            columns[index] = concatenateColumn(index);
+        }
+        return replaceBatches(columns);
+    }
+
+    /** Like concatenateBatches, with one task per column if the rows are many. */
+    public CompletableFuture<Batch> concatenateInParallel() {
+        if (getRowCount() < RangeSourceFactory.ROWS_PER_INSTANCE) {
+            return CompletableFuture.completedFuture(concatenateBatches());
+        }
+        Vector[] columns = new Vector[types.size()];
+        return context.runInParallel(columns.length, index -> columns[index] = concatenateColumn(index))
+                .thenApply(_ -> replaceBatches(columns));
+    }
+
+    /** Drops the rows. The store may be filled again. */
+    @Override
+    public synchronized void close() {
+        batches = new ArrayList<>();
+        rowCount = 0;
+        
+        reservation.close();
+    }
+
+    private Vector concatenateColumn(int columnIndex) {
+        List<Batch> storedBatches = getBatches();
+        if (storedBatches.size() > 1 && getRowCount() >= Batch.TARGET_ROW_COUNT) {
+            long columnBytes = getRowCount() * 8L;
+            for (Batch batch : storedBatches) {
+                Vector column = batch.getColumn(columnIndex);
+                if (Batches.getValues(column) instanceof BytesVector strings) {
+                    columnBytes += Batches.sumLengths(strings, Batches.getValueIndexes(column), batch.rowCount());
+                }
+            }
+            reservation.addBytes(columnBytes);
+        }
+        return ColumnBuffer.concatenateColumn(storedBatches, columnIndex, types.get(columnIndex), getRowCount());
+    }
+
+    private Batch replaceBatches(Vector[] columns) {
+        Batch batch = new Batch(columns, getRowCount());
+        reservation.setBytes(Batches.getOwnedBytes(batch));
+        synchronized (this) {
+            batches = new ArrayList<>(List.of(batch));
+        }
+        return batch;
+    }
+}

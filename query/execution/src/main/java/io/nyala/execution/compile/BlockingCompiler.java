@@ -1,0 +1,95 @@
+package io.nyala.execution.compile;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.execution.aggregate.AggregateLayout;
+import io.nyala.execution.aggregate.Aggregation;
+import io.nyala.execution.aggregate.PartialAggregateOperator;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.RangeSourceFactory;
+import io.nyala.execution.pipeline.WriteSinkFactory;
+import io.nyala.execution.sort.SortedRows;
+import io.nyala.execution.sort.TopNOperator;
+import io.nyala.execution.write.WriteContext;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Compiles the plan nodes that consume all their input before they emit a row. */
+final class BlockingCompiler {
+    private BlockingCompiler() {}
+
+    static RowStream compileAggregate(PipelineCompiler compiler, PlanNode.Aggregate node, Demand demand) {
+        NodeContext context = compiler.createContext(node);
+        AggregateLayout layout = new AggregateLayout(node);
+        boolean keepsOrder = false;
+        for (AggregateCall call : node.calls()) {
+            keepsOrder |=
+                    AggregateLayout.isOrderSensitive(call) && call.orderBy().isEmpty();
+        }
+        Demand inputDemand = Demand.of(layout.getInputColumns(), keepsOrder)
+                .withFilters(demand.translateFilters(node.keys(), node.keys()));
+        RowStream input = compiler.compileNode(node.input(), inputDemand).selectColumns(layout.getInputColumns());
+        if (node.step() == AggregateStep.PARTIAL || node.step() == AggregateStep.MERGE) {
+            return input.addOperator(
+                    () -> new PartialAggregateOperator(layout, context), context.statistics(), node.getOutputColumns());
+        }
+        Aggregation aggregation = new Aggregation(layout, context);
+        return compiler.openStreamAfter(
+                Pipeline.schedulePipelines(input.pipelines(), aggregation, context),
+                aggregation::createSourceFactory,
+                context,
+                node.getOutputColumns());
+    }
+
+    static RowStream compileSort(
+            PipelineCompiler compiler, PlanNode.Unary node, List<SortKey> keys, long rowLimit, Demand demand) {
+        NodeContext context = compiler.createContext(node);
+        Demand inputDemand = Demand.of(demand.columns(), false).addColumns(getKeyColumns(keys));
+        RowStream input = compiler.compileNode(node.input(), inputDemand).retainColumns(inputDemand.columns());
+        if (rowLimit > 0 && rowLimit <= TopNOperator.MAX_ROW_LIMIT && !keys.isEmpty()) {
+            input.addOperator(
+                    () -> new TopNOperator(input.columns(), keys, (int) rowLimit, context),
+                    context.statistics().createTimeOnlyView(),
+                    input.columns());
+        }
+        SortedRows sortedRows = new SortedRows(input.columns(), keys, rowLimit, context);
+        List<Column> outputs = Columns.retainColumns(input.columns(), demand.columns());
+        return compiler.openStreamAfter(
+                Pipeline.schedulePipelines(input.pipelines(), sortedRows.createSinkFactory(), context),
+                () -> sortedRows.createSourceFactory(outputs),
+                context,
+                outputs);
+    }
+
+    @SuppressWarnings("DoNotCallSuggester") static RowStream compileWindow(PipelineCompiler compiler, PlanNode.Window node, Demand demand) {
+        throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "window functions are not supported");
+    }
+
+    static RowStream compileTableWrite(PipelineCompiler compiler, PlanNode.TableWrite node) {
+        NodeContext context = compiler.createContext(node);
+        FragmentEnvironment environment = compiler.environment;
+        WriteContext writeContext =
+                Objects.requireNonNull(environment.assignment().writeContext(), "a TableWrite has no WriteContext");
+        RowStream input = compiler.compileAllColumns(node.input(), false);
+        WriteSinkFactory sink = environment.tableAccess().createWrite(node, writeContext, context);
+        return compiler.openStreamAfter(
+                Pipeline.schedulePipelines(input.pipelines(), sink, context),
+                () -> RangeSourceFactory.ofBatch(sink.getOutputBatch()),
+                context,
+                node.getOutputColumns());
+    }
+
+    private static List<Column> getKeyColumns(List<SortKey> keys) {
+        List<Column> columns = new ArrayList<>(keys.size());
+        keys.forEach(key -> columns.add(key.column()));
+        return columns;
+    }
+}

@@ -1,0 +1,78 @@
+package io.nyala.execution.compile;
+
+import io.nyala.execution.exchange.ExchangeInput;
+import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.execution.filter.ColumnFilter;
+import io.nyala.execution.filter.RuntimeFilter;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.RangeSourceFactory;
+import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.function.ConstantFolder;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
+import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Compiles the plan nodes without inputs. */
+final class SourceCompiler {
+    private SourceCompiler() {}
+
+    static RowStream compileTableScan(PipelineCompiler compiler, PlanNode.TableScan node, Demand demand) {
+        FragmentEnvironment environment = compiler.environment;
+        NodeContext context = compiler.createContext(node);
+        List<ScanSplit> splits = environment.assignment().splits().getOrDefault(node.scanId(), List.of());
+        List<Demand.PendingFilter> pendingFilters = demand.translateFilters(node.outputs(), node.outputs());
+        CompletableFuture<?>[] filterFutures = new CompletableFuture<?>[pendingFilters.size()];
+        for (int index = 0; index < filterFutures.length; index++) {
+            filterFutures[index] = pendingFilters.get(index).filter().subscribe();
+        }
+        Supplier<SourceFactory> source = () -> {
+            List<ColumnFilter> filters = new ArrayList<>();
+            for (Demand.PendingFilter pending : pendingFilters) {
+                RuntimeFilter filter =
+                        pending.filter().getFilter(pending.column().type());
+                if (filter != null) {
+                    filters.add(new ColumnFilter(pending.column(), filter));
+                }
+            }
+            return environment.tableAccess().createScan(node, splits, filters, context);
+        };
+        return compiler.openStreamAfter(CompletableFuture.allOf(filterFutures), source, context, node.outputs());
+    }
+
+    static RowStream compileValues(PipelineCompiler compiler, PlanNode.Values node) {
+        NodeContext context = compiler.createContext(node);
+        SourceFactory source = new RangeSourceFactory(node.rows().size(), true, (firstRow, rowCount) -> {
+            Vector[] columns = new Vector[node.outputs().size()];
+            for (int column = 0; column < columns.length; column++) {
+                VectorBuilder builder =
+                        VectorBuilder.create(node.outputs().get(column).type(), rowCount);
+                for (List<Expression> row : node.rows().subList(firstRow, firstRow + rowCount)) {
+                    builder.appendValue(
+                            row.get(column) instanceof Literal literal
+                                    ? literal.value()
+                                    : ConstantFolder.evaluateConstant(row.get(column), context.evaluationContext()));
+                }
+                columns[column] = builder.build();
+            }
+            return new Batch(columns, rowCount);
+        });
+        return new RowStream(
+                compiler.openStream(source, context, node.outputs()).pipelines(), node.outputs(), true);
+    }
+
+    static RowStream compileRemoteSource(PipelineCompiler compiler, PlanNode.RemoteSource node) {
+        ExchangeSource exchange = Objects.requireNonNull(
+                compiler.environment.assignment().sources().get(node.fragmentId()),
+                "a RemoteSource has no ExchangeSource");
+        return compiler.openStream(new ExchangeInput(exchange), compiler.createContext(node), node.outputs());
+    }
+}

@@ -1,0 +1,81 @@
+package io.nyala.execution.exchange;
+
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.buffer.RowPartitioner;
+import io.nyala.execution.hash.KeyHasher;
+import io.nyala.execution.pipeline.OperatorContext;
+import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.Sink;
+import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.Fragment;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The last sink of a fragment. It coalesces small batches, and broadcasts them or partitions them by hash. */
+public final class ExchangeOutput implements SinkFactory {
+    private final ExchangeSink exchange;
+    private final List<DataType> types;
+    private final int[] hashIndexes;
+    private final boolean isPartitioned;
+    private final OperatorContext context;
+
+    /** Receives batches of the output columns of fragment's root. */
+    public ExchangeOutput(Fragment fragment, ExchangeSink exchange, OperatorContext context) {
+        List<Column> columns = fragment.root().getOutputColumns();
+        this.exchange = exchange;
+        this.context = context;
+        this.types = Columns.getTypes(columns);
+        this.isPartitioned = fragment.output() == Fragment.Output.HASH;
+        this.hashIndexes = Columns.getIndexes(columns, isPartitioned ? fragment.hashColumns() : List.of());
+    }
+
+    @Override
+    public Sink createSink() {
+        RowPartitioner partitioner = new RowPartitioner(
+                types,
+                hashIndexes,
+                isPartitioned ? exchange.getReceiverCount() : 1,
+                KeyHasher.EXCHANGE_SEED,
+                context.createReservation(),
+                this::sendBatch);
+        return new Sink() {
+            @Override
+            public void pushBatch(Batch batch) {
+                partitioner.addBatch(batch);
+            }
+
+            @Override
+            public CompletableFuture<?> getWritableFuture() {
+                return exchange.getWritableFuture();
+            }
+
+            @Override
+            public boolean finishInput() {
+                partitioner.flushPartitions();
+                return true;
+            }
+
+            @Override
+            public void close() {
+                partitioner.close();
+            }
+        };
+    }
+
+    @Override
+    public CompletableFuture<?> finishInput() {
+        return Pipeline.READY;
+    }
+
+    private void sendBatch(int receiverIndex, Batch batch) {
+
+        if (isPartitioned) {
+            exchange.sendBatch(receiverIndex, batch);
+        } else {
+            exchange.broadcastBatch(batch);
+        }
+    }
+}

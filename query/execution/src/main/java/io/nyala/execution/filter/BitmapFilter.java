@@ -1,0 +1,25 @@
+package io.nyala.execution.filter;
+
+import io.nyala.execution.buffer.Batches;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.Vector;
+
+/** Accepts exactly the values of a KeyBitmap. */
+public record BitmapFilter(KeyBitmap bitmap, ValueBounds bounds) implements BoundedFilter {
+    @Override
+    public int filterRows(Vector vector, int[] rows, int rowCount, int[] selectedRows) {
+        LongVector key = (LongVector) Batches.getValues(vector);
+        int[] valueIndexes = Batches.getValueIndexes(vector, rows, rowCount);
+        long[] values = key.values();
+        boolean[] nulls = key.nulls();
+        long[] words = bitmap.getWords();
+        int selectedCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int valueIndex = valueIndexes[index];
+            int offset = bitmap.getOffset(values[valueIndex]);
+            selectedRows[selectedCount] = rows[index];
+            selectedCount += nulls != null && nulls[valueIndex] ? 0 : (int) (words[offset >>> 6] >>> offset) & 1;
+        }
+        return selectedCount;
+    }
+}

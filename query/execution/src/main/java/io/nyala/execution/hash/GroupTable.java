@@ -1,0 +1,42 @@
+package io.nyala.execution.hash;
+
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.vector.DataType;
+import io.nyala.vector.PhysicalType;
+import io.nyala.vector.Vector;
+import java.util.List;
+
+/** Numbers distinct keys 0, 1, 2 and so on. Confined to one thread at a time. */
+public interface GroupTable {
+    /** @param reservation charged for the table, before each growth of its slots */
+    static GroupTable create(List<DataType> keyTypes, MemoryReservation reservation) {
+        boolean isOneLong = keyTypes.size() == 1 && keyTypes.getFirst().getPhysicalType() == PhysicalType.LONG;
+        GroupTable table = isOneLong ? new LongGroupTable(reservation) : new HashGroupTable(keyTypes, reservation);
+        return new PackedKeyCache(table, keyTypes.size());
+    }
+
+    /** Writes the group of each of rowCount rows to groupIds, and adds the keys that are new. */
+    void assignGroups(Vector[] keys, int rowCount, int[] groupIds);
+
+    int getGroupCount();
+
+    /** Returns the keys by group id, without copying. */
+    Vector[] getKeys();
+
+    /** Adds keys, writes the first row of each new key to newRows in ascending order, and returns their count. */
+    default int selectNewRows(Vector[] keys, int rowCount, int[] newRows) {
+        int firstNewGroup = getGroupCount();
+        int[] groupIds = new int[rowCount];
+        assignGroups(keys, rowCount, groupIds);
+        boolean[] isSeen = new boolean[getGroupCount() - firstNewGroup];
+        int newCount = 0;
+        for (int row = 0; row < rowCount && newCount < isSeen.length; row++) {
+            int newGroup = groupIds[row] - firstNewGroup;
+            if (newGroup >= 0 && !isSeen[newGroup]) {
+                isSeen[newGroup] = true;
+                newRows[newCount++] = row;
+            }
+        }
+        return newCount;
+    }
+}

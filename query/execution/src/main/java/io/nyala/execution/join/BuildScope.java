@@ -1,0 +1,43 @@
+package io.nyala.execution.join;
+
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Pipeline;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+
+/** What the structures over the rowCount rows of one build side need in order to be filled in parallel. */
+record BuildScope(int rowCount, NodeContext context, MemoryReservation reservation) {
+    private static final int ROWS_PER_JOB = 32 * 1024;
+
+    /** Below this row count, atomic updates cost more than further threads gain. */
+    private static final int MIN_CONCURRENT_ROW_COUNT = 4 * ROWS_PER_JOB;
+
+    @FunctionalInterface
+    interface RangeJob {
+        void processRange(int firstRow, int endRow);
+    }
+
+    boolean isConcurrent() {
+        return rowCount >= MIN_CONCURRENT_ROW_COUNT && context.getThreadCount() > 1;
+    }
+
+    /** Runs job over all rows, on several threads if isConcurrent. */
+    CompletableFuture<Void> processRows(RangeJob job) {
+        int jobCount = Math.ceilDiv(rowCount, ROWS_PER_JOB);
+        IntConsumer indexedJob =
+                index -> job.processRange(index * ROWS_PER_JOB, Math.min(rowCount, (index + 1) * ROWS_PER_JOB));
+        if (rowCount >= MIN_CONCURRENT_ROW_COUNT) {
+            return context.runInParallel(jobCount, indexedJob);
+        }
+        for (int index = jobCount - 1; index >= 0; index--) {
+            indexedJob.accept(index);
+        }
+        return Pipeline.READY;
+    }
+
+    int[] allocateInts(int length) {
+        reservation.addBytes(length * 4L);
+        return new int[length];
+    }
+}

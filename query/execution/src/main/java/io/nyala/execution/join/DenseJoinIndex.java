@@ -1,0 +1,113 @@
+package io.nyala.execution.join;
+
+import io.nyala.execution.filter.KeyBitmap;
+import io.nyala.execution.hash.LongRange;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.Vector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index of one integer key with a small range, without hashing or key comparison. A bitmap tells which values
+ * occur. The head of a value's chain is at its offset in the range or, if the range is sparse, at its rank in the bitmap.
+ */
+final class DenseJoinIndex extends JoinIndex {
+    private static final int MAX_DIRECT_ENTRIES_PER_ROW = 4;
+    private static final int ALWAYS_DIRECT_ENTRY_COUNT = 4096;
+    private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
+
+    private final LongRange range;
+    private final KeyBitmap bitmap;
+
+    /** The number of values before each word of the bitmap, or null if heads is addressed by offset. */
+    private int @Nullable [] wordRanks;
+
+    /** The first row of each chain plus one, or 0. */
+    private int[] heads = new int[0];
+
+    DenseJoinIndex(LongRange range, BuildScope scope) {
+        super(scope);
+        this.range = range;
+        this.bitmap = new KeyBitmap(range, scope.reservation());
+    }
+
+    LongRange getRange() {
+        return range;
+    }
+
+    KeyBitmap getBitmap() {
+        return bitmap;
+    }
+
+    CompletableFuture<Void> addRows(LongVector key, BuildScope scope) {
+        boolean isConcurrent = scope.isConcurrent();
+        return scope.processRows((firstRow, endRow) -> bitmap.addValues(key, firstRow, endRow, isConcurrent))
+                .thenCompose(_ -> {
+                    allocateHeads(scope);
+                    return scope.processRows((firstRow, endRow) -> linkRows(key, firstRow, endRow, isConcurrent));
+                });
+    }
+
+    @Override
+    int findMatches(Vector[] keys, int rowCount, int[] probeRows, int[] buildRows) {
+        LongVector key = (LongVector) keys[0].toFlat();
+        long[] values = key.values();
+        boolean[] nulls = key.nulls();
+        long[] words = bitmap.getWords();
+        int matchCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int offset = bitmap.getOffset(values[row]);
+            probeRows[matchCount] = row;
+            buildRows[matchCount] = offset;
+            matchCount += nulls != null && nulls[row] ? 0 : (int) (words[offset >>> 6] >>> offset) & 1;
+        }
+        int[] chainHeads = heads;
+        for (int index = 0; index < matchCount; index++) {
+            buildRows[index] = chainHeads[getHeadIndex(buildRows[index])] - 1;
+        }
+        return matchCount;
+    }
+
+    private void allocateHeads(BuildScope scope) {
+        long[] words = bitmap.getWords();
+        int[] ranks = scope.allocateInts(words.length);
+        int valueCount = 0;
+        for (int index = 0; index < words.length; index++) {
+            ranks[index] = valueCount;
+            valueCount += Long.bitCount(words[index]);
+        }
+        boolean isDirect =
+                bitmap.getSize() <= Math.max((long) valueCount * MAX_DIRECT_ENTRIES_PER_ROW, ALWAYS_DIRECT_ENTRY_COUNT);
+        wordRanks = isDirect ? null : ranks;
+        heads = scope.allocateInts(isDirect ? bitmap.getSize() : valueCount);
+        hasDuplicates = valueCount < scope.rowCount();
+    }
+
+    private void linkRows(LongVector key, int firstRow, int endRow, boolean isConcurrent) {
+        long[] values = key.values();
+        boolean[] nulls = key.nulls();
+        for (int row = endRow - 1; row >= firstRow; row--) {
+            if (nulls != null && nulls[row]) {
+                continue;
+            }
+            int headIndex = getHeadIndex(bitmap.getOffset(values[row]));
+            if (!hasDuplicates) {
+                heads[headIndex] = row + 1;
+            } else if (isConcurrent) {
+                nextRows[row] = (int) HEADS.getAndSet(heads, headIndex, row + 1);
+            } else {
+                nextRows[row] = heads[headIndex];
+                heads[headIndex] = row + 1;
+            }
+        }
+    }
+
+    private int getHeadIndex(int offset) {
+        int[] ranks = wordRanks;
+        return ranks == null
+                ? offset
+                : ranks[offset >>> 6] + Long.bitCount(bitmap.getWords()[offset >>> 6] & ~(-1L << offset));
+    }
+}

@@ -1,0 +1,201 @@
+package io.nyala.execution.join;
+
+import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.JoinKey;
+import io.nyala.plan.JoinKey.NullMatching;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The build side of a join, which all instances of the probe share.
+ *
+ * <p>A probe makes one pass over the index of all keys. A mark join with the key of IN makes two more over the other
+ * keys, which find the pairs whose comparison is unknown: any probe row with build rows whose key is NULL, and probe
+ * rows whose key is NULL with any build row.
+ */
+public final class JoinTable {
+    static final int MATCH_PASS = 0;
+    static final int NULL_BUILD_KEY_PASS = 1;
+    static final int NULL_PROBE_KEY_PASS = 2;
+
+    private final PlanNode.Join join;
+    private final List<Column> columns;
+    private final NodeContext context;
+    private final RowStore store;
+    private final MemoryReservation reservation;
+    private final CompletableFuture<Void> readyFuture = new CompletableFuture<>();
+    private final List<KeyFilter> keyFilters = new ArrayList<>();
+    private final int unknownKeyIndex;
+    private final JoinIndex[] indexes;
+
+    /** For each pass, the build rows that have been part of a pair. Concurrent writes are benign: they only set. */
+    private final boolean[][] pairedRows;
+
+    private Vector[] vectors = new Vector[0];
+    private int rowCount;
+
+    /** @param columns the layout of the build side's batches */
+    public JoinTable(PlanNode.Join join, List<Column> columns, NodeContext context) {
+        this.join = join;
+        this.columns = columns;
+        this.context = context;
+        store = new RowStore(Columns.getTypes(columns), context);
+        reservation = context.createReservation();
+        int unknownIndex = -1;
+        for (JoinKey key : join.keys()) {
+            unknownIndex = key.nullMatching() == NullMatching.UNKNOWN ? keyFilters.size() : unknownIndex;
+            keyFilters.add(new KeyFilter(readyFuture));
+        }
+        unknownKeyIndex = join.mark() == null ? -1 : unknownIndex;
+        indexes = new JoinIndex[unknownKeyIndex < 0 ? 1 : 3];
+        pairedRows = new boolean[indexes.length][0];
+    }
+
+    /** Whether a join of kind emits build rows after the probe has ended. */
+    public static boolean hasBuildOutput(JoinKind kind) {
+        return kind == JoinKind.RIGHT || kind == JoinKind.FULL || !kind.emitsLeftColumns();
+    }
+
+    /** Whether a probe row without a match affects the output of a join of kind. */
+    public static boolean keepsUnmatchedProbeRows(JoinKind kind) {
+        return switch (kind) {
+            case LEFT, FULL, SINGLE, ANTI, MARK -> true;
+            case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI, RIGHT_MARK -> false;
+        };
+    }
+
+    /** Schedules the pipelines that fill this table. Scans must have subscribed to the key filters before. */
+    public void scheduleBuild(List<Pipeline> pipelines) {
+        SinkFactory sink = store.createSinkFactory(this::buildIndexes);
+        context.group().registerResource(store);
+        context.group().registerResource(reservation);
+        context.group()
+                .submitAction(Pipeline.schedulePipelines(pipelines, sink, context), () -> readyFuture.complete(null));
+    }
+
+    public CompletableFuture<Void> getReadyFuture() {
+        return readyFuture;
+    }
+
+    public KeyFilter getKeyFilter(int keyIndex) {
+        return keyFilters.get(keyIndex);
+    }
+
+    public List<Column> getColumns() {
+        return columns;
+    }
+
+    /** Returns the row count, which is also the index of the row of NULLs that pads unmatched probe rows. */
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    int getUnknownKeyIndex() {
+        return unknownKeyIndex;
+    }
+
+    int getPassCount() {
+        return indexes.length;
+    }
+
+    JoinIndex getIndex(int pass) {
+        return indexes[pass];
+    }
+
+    boolean[] getPairedRows(int pass) {
+        return pairedRows[pass];
+    }
+
+    /** Returns the columns at columnIndexes for the given rows. Retains rows, and copies no flat values. */
+    Vector[] referenceRows(int[] columnIndexes, int[] rows, int selectedCount) {
+        Vector[] result = new Vector[columnIndexes.length];
+        for (int index = 0; index < result.length; index++) {
+            Vector vector = vectors[columnIndexes[index]];
+            result[index] = vector.size() == 1
+                    ? new ConstantVector(vector.toFlat(), selectedCount)
+                    : Batches.referenceRows(vector, rows, selectedCount);
+        }
+        return result;
+    }
+
+    /** Returns keys without the key of IN. */
+    Vector[] getOtherKeys(Vector[] keys) {
+        List<Vector> otherKeys = new ArrayList<>(Arrays.asList(keys));
+        otherKeys.remove(unknownKeyIndex);
+        return otherKeys.toArray(new Vector[0]);
+    }
+
+    private CompletableFuture<?> buildIndexes() {
+        rowCount = store.getRowCount();
+        if (join.kind().emitsRightColumns() && keepsUnmatchedProbeRows(join.kind())) {
+            store.addBatch(new Batch(Batches.createNullColumns(columns, 1), 1));
+        }
+        return store.concatenateInParallel().thenCompose(this::indexRows);
+    }
+
+    private CompletableFuture<Void> indexRows(Batch batch) {
+        vectors = batch.columns();
+        BuildScope scope = new BuildScope(rowCount, context, reservation);
+        Vector[] keys = new Vector[join.keys().size()];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] =
+                    vectors[Columns.getIndex(columns, join.keys().get(index).right())];
+        }
+        List<CompletableFuture<?>> futures = new ArrayList<>();
+        for (int pass = 0; pass < indexes.length; pass++) {
+            int passIndex = pass;
+            if (hasBuildOutput(join.kind())) {
+                reservation.addBytes(rowCount);
+                pairedRows[pass] = new boolean[rowCount];
+            }
+            futures.add(JoinIndex.buildIndex(
+                            pass == MATCH_PASS ? keys : getOtherKeys(keys), findExcludedRows(keys, pass), scope)
+                    .thenAccept(index -> indexes[passIndex] = index));
+        }
+        return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+                .thenCompose(_ -> {
+                    if (indexes[MATCH_PASS] instanceof DenseJoinIndex index) {
+                        keyFilters.getFirst().adoptIndex(index);
+                    }
+                    CompletableFuture<?>[] filterFutures = new CompletableFuture<?>[keys.length];
+                    for (int index = 0; index < keys.length; index++) {
+                        filterFutures[index] = keyFilters.get(index).computeFilter(keys[index], scope);
+                    }
+                    return CompletableFuture.allOf(filterFutures);
+                });
+    }
+
+    /** Returns the rows that cannot be part of a pair in pass, or null if there is none. */
+    private boolean @Nullable [] findExcludedRows(Vector[] keys, int pass) {
+        boolean[] isExcluded = null;
+        for (int index = 0; index < keys.length; index++) {
+            boolean isOmitted = index == unknownKeyIndex && pass != MATCH_PASS;
+            boolean requiresNull = isOmitted && pass == NULL_BUILD_KEY_PASS;
+            boolean rejectsNull = !isOmitted
+                    && join.keys().get(index).nullMatching() != NullMatching.EQUAL
+                    && Batches.getValues(keys[index]).nulls() != null;
+            for (int row = 0; (requiresNull || rejectsNull) && row < rowCount; row++) {
+                if (keys[index].isNull(row) != requiresNull) {
+                    isExcluded = isExcluded == null ? new boolean[rowCount] : isExcluded;
+                    isExcluded[row] = true;
+                }
+            }
+        }
+        return isExcluded;
+    }
+}

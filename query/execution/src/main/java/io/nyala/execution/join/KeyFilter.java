@@ -1,0 +1,76 @@
+package io.nyala.execution.join;
+
+import io.nyala.execution.filter.BitmapFilter;
+import io.nyala.execution.filter.BloomFilter;
+import io.nyala.execution.filter.KeyBitmap;
+import io.nyala.execution.filter.RuntimeFilter;
+import io.nyala.execution.filter.ValueBounds;
+import io.nyala.execution.hash.LongRange;
+import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.vector.DataType;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The runtime filter of one join key. It is computed only if a scan subscribes before the build starts. */
+public final class KeyFilter {
+    /** A larger Bloom filter misses the cache as often as the hash table does. */
+    private static final int MAX_BLOOM_ROW_COUNT = 8 << 20;
+
+    private final CompletableFuture<Void> readyFuture;
+    private boolean isSubscribed;
+    private LongRange range = new LongRange(1, 0);
+    private @Nullable KeyBitmap bitmap;
+    private long @Nullable [] bloomWords;
+
+    KeyFilter(CompletableFuture<Void> readyFuture) {
+        this.readyFuture = readyFuture;
+    }
+
+    /** Returns the future after which getFilter may be called. */
+    public CompletableFuture<Void> subscribe() {
+        isSubscribed = true;
+        return readyFuture;
+    }
+
+    /** Returns the filter for a column of type, or null if the build side is too large for one. */
+    public @Nullable RuntimeFilter getFilter(DataType type) {
+        ValueBounds bounds = ValueBounds.of(range, type);
+        if (bitmap != null) {
+            return new BitmapFilter(bitmap, bounds);
+        }
+        return bloomWords == null ? null : new BloomFilter(bloomWords, bounds);
+    }
+
+    void adoptIndex(DenseJoinIndex index) {
+        range = index.getRange();
+        bitmap = index.getBitmap();
+    }
+
+    CompletableFuture<Void> computeFilter(Vector key, BuildScope scope) {
+        if (!isSubscribed || bitmap != null) {
+            return Pipeline.READY;
+        }
+        int rowCount = scope.rowCount();
+        if (key instanceof LongVector longs) {
+            range = LongRange.of(longs, rowCount);
+            if (KeyBitmap.isSuitable(range, rowCount)) {
+                KeyBitmap newBitmap = new KeyBitmap(range, scope.reservation());
+                bitmap = newBitmap;
+                return scope.processRows(
+                        (firstRow, endRow) -> newBitmap.addValues(longs, firstRow, endRow, scope.isConcurrent()));
+            }
+        }
+        if (rowCount > MAX_BLOOM_ROW_COUNT) {
+            return Pipeline.READY;
+        }
+        long[] words = BloomFilter.allocateWords(rowCount, scope.reservation());
+        bloomWords = words;
+        return scope.processRows((firstRow, endRow) -> {
+            int[] rows = RowRanges.getRange(firstRow, endRow - firstRow);
+            BloomFilter.addValues(words, key.gatherRows(rows, endRow - firstRow), scope.isConcurrent());
+        });
+    }
+}

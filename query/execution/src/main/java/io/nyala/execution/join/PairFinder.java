@@ -1,0 +1,176 @@
+package io.nyala.execution.join;
+
+import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.ExpressionCompiler;
+import io.nyala.function.RowFilter;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.ArrayGather;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Enumerates, a bounded number at a time, the pairs of one probe batch that satisfy a join's keys and condition. */
+final class PairFinder {
+    private static final int MAX_PAIR_COUNT = Batch.TARGET_ROW_COUNT;
+
+    private final JoinTable table;
+    private final int[] keyIndexes;
+    private final @Nullable RowFilter condition;
+    private final int[] conditionProbeIndexes;
+    private final int[] conditionBuildIndexes;
+
+    /** The pairs of the last findPairs. Each call allocates new arrays, so outputs may retain them. */
+    int[] probeRows = new int[0];
+
+    int[] buildRows = new int[0];
+
+    private Batch batch = Batches.EMPTY;
+    private int @Nullable [] nextRows;
+
+    /** The probe rows whose chains are not exhausted, and the next build row of each. */
+    private int[] activeProbeRows = new int[0];
+
+    private int[] activeBuildRows = new int[0];
+    private int activeCount;
+    private int position;
+
+    /** When one pair per probe row is enough, chains advance in rounds of doubling length, and these rows stay active. */
+    private int keptCount;
+
+    private int roundLength;
+
+    PairFinder(JoinLayout layout, JoinTable table, EvaluationContext context) {
+        this.table = table;
+        PlanNode.Join join = layout.join();
+        keyIndexes = new int[join.keys().size()];
+        for (int index = 0; index < keyIndexes.length; index++) {
+            keyIndexes[index] = Columns.getIndex(
+                    layout.probeColumns(), join.keys().get(index).left());
+        }
+        Set<Column> usedColumns = Expressions.getColumns(join.condition());
+        List<Column> conditionColumns = Columns.retainColumns(layout.probeColumns(), usedColumns);
+        List<Column> buildColumns = Columns.retainColumns(table.getColumns(), usedColumns);
+        conditionProbeIndexes = Columns.getIndexes(layout.probeColumns(), conditionColumns);
+        conditionBuildIndexes = Columns.getIndexes(table.getColumns(), buildColumns);
+        conditionColumns.addAll(buildColumns);
+        condition = join.condition() instanceof Literal literal && Boolean.TRUE.equals(literal.value())
+                ? null
+                : ExpressionCompiler.compileFilter(join.condition(), conditionColumns, context);
+    }
+
+    boolean hasCondition() {
+        return condition != null;
+    }
+
+    /** Whether each probe row has at most one candidate in this pass. */
+    boolean isUnique() {
+        return nextRows == null;
+    }
+
+    boolean isFinished() {
+        return activeCount == 0;
+    }
+
+    /** @param needsOnlyHeads whether the first row of each chain is the only candidate */
+    void startPass(Batch probeBatch, int pass, boolean needsOnlyHeads) {
+        batch = probeBatch;
+        Vector[] keys = Batches.selectColumns(batch, keyIndexes);
+        JoinIndex index = table.getIndex(pass);
+        nextRows = index.hasDuplicates && !needsOnlyHeads ? index.nextRows : null;
+        position = 0;
+        keptCount = 0;
+        roundLength = 1;
+        activeCount = 0;
+        Vector nullableKey = pass == JoinTable.NULL_PROBE_KEY_PASS ? keys[table.getUnknownKeyIndex()] : null;
+        if (nullableKey != null && Batches.getValues(nullableKey).nulls() == null) {
+            return;
+        }
+        activeProbeRows = new int[batch.rowCount()];
+        activeBuildRows = new int[batch.rowCount()];
+        Vector[] passKeys = pass == JoinTable.MATCH_PASS ? keys : table.getOtherKeys(keys);
+        activeCount = index.findMatches(passKeys, batch.rowCount(), activeProbeRows, activeBuildRows);
+        if (nullableKey != null) {
+            int nullCount = 0;
+            for (int entry = 0; entry < activeCount; entry++) {
+                activeBuildRows[nullCount] = activeBuildRows[entry];
+                activeProbeRows[nullCount] = activeProbeRows[entry];
+                nullCount += nullableKey.isNull(activeProbeRows[entry]) ? 1 : 0;
+            }
+            activeCount = nullCount;
+        }
+    }
+
+    /**
+     * Finds the next pairs and returns their count, which may be 0 before isFinished.
+     *
+     * @param isDecided the probe rows that need no more pairs, or null to enumerate all pairs in probe row order
+     */
+    int findPairs(boolean @Nullable [] isDecided) {
+        int pairCount;
+        if (nextRows == null) {
+            probeRows = activeProbeRows;
+            buildRows = activeBuildRows;
+            pairCount = activeCount;
+            activeCount = 0;
+        } else {
+            pairCount = followChains(nextRows, isDecided);
+        }
+        return condition == null || pairCount == 0 ? pairCount : filterPairs(condition, pairCount);
+    }
+
+    private int followChains(int[] successors, boolean @Nullable [] isDecided) {
+        int[] pairProbeRows = new int[MAX_PAIR_COUNT];
+        int[] pairBuildRows = new int[MAX_PAIR_COUNT];
+        int pairCount = 0;
+        while (pairCount < MAX_PAIR_COUNT && position < activeCount) {
+            int probeRow = activeProbeRows[position];
+            int buildRow = isDecided != null && isDecided[probeRow] ? -1 : activeBuildRows[position];
+            int pairLimit = isDecided == null ? MAX_PAIR_COUNT : Math.min(MAX_PAIR_COUNT, pairCount + roundLength);
+            while (buildRow >= 0 && pairCount < pairLimit) {
+                pairProbeRows[pairCount] = probeRow;
+                pairBuildRows[pairCount++] = buildRow;
+                buildRow = successors[buildRow] - 1;
+            }
+            if (buildRow >= 0 && isDecided == null) {
+                activeBuildRows[position] = buildRow;
+                break;
+            }
+            if (buildRow >= 0) {
+                activeProbeRows[keptCount] = probeRow;
+                activeBuildRows[keptCount++] = buildRow;
+            }
+            position++;
+        }
+        if (position == activeCount) {
+            activeCount = keptCount;
+            keptCount = 0;
+            position = 0;
+            roundLength = Math.min(roundLength * 2, MAX_PAIR_COUNT);
+        }
+        probeRows = pairProbeRows;
+        buildRows = pairBuildRows;
+        return pairCount;
+    }
+
+    private int filterPairs(RowFilter filter, int pairCount) {
+        Vector[] columns = Batches.joinColumns(
+                Batches.gatherColumns(Batches.selectColumns(batch, conditionProbeIndexes), probeRows, pairCount),
+                table.referenceRows(conditionBuildIndexes, buildRows, pairCount));
+        int[] selectedPairs = new int[pairCount];
+        int selectedCount = filter.filterRows(
+                new Batch(columns, pairCount), RowRanges.getSequence(pairCount), pairCount, selectedPairs);
+        if (selectedCount < pairCount) {
+            probeRows = ArrayGather.gatherInts(probeRows, selectedPairs, selectedCount);
+            buildRows = ArrayGather.gatherInts(buildRows, selectedPairs, selectedCount);
+        }
+        return selectedCount;
+    }
+}

@@ -1,0 +1,85 @@
+package io.nyala.execution.operator;
+
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a VirtualTable. Its iterator may block, so each batch is fetched on a virtual thread, one batch ahead. */
+public final class VirtualTableSource implements SourceFactory {
+    private final PlanNode.VirtualScan scan;
+
+    public VirtualTableSource(PlanNode.VirtualScan scan) {
+        this.scan = scan;
+    }
+
+    @Override
+    public int getUsefulInstanceCount() {
+        return 1;
+    }
+
+    @Override
+    public boolean isOrdered() {
+        return true;
+    }
+
+    @Override
+    public Source createSource() {
+        return new PrefetchingReader();
+    }
+
+    private final class PrefetchingReader implements Source {
+        private @Nullable Iterator<Batch> batches;
+        private CompletableFuture<Optional<Batch>> nextBatch = new CompletableFuture<>();
+        private Thread fetchThread = startFetch(nextBatch);
+        private boolean isFinished;
+
+        @Override
+        public @Nullable Batch pollBatch() {
+            if (!nextBatch.isDone()) {
+                return null;
+            }
+            Batch batch = nextBatch.join().orElse(null);
+            isFinished = batch == null;
+            if (!isFinished) {
+                nextBatch = new CompletableFuture<>();
+                fetchThread = startFetch(nextBatch);
+            }
+            return batch;
+        }
+
+        @Override
+        public boolean isFinished() {
+            return isFinished;
+        }
+
+        @Override
+        public CompletableFuture<?> getReadyFuture() {
+            return nextBatch;
+        }
+
+        @Override
+        public void close() {
+            if (!nextBatch.isDone()) {
+                fetchThread.interrupt();
+            }
+        }
+
+        private Thread startFetch(CompletableFuture<Optional<Batch>> result) {
+            return Thread.startVirtualThread(() -> {
+                try {
+                    if (batches == null) {
+                        batches = scan.table().readBatches(scan);
+                    }
+                    result.complete(batches.hasNext() ? Optional.of(batches.next()) : Optional.empty());
+                } catch (Throwable error) {
+                    result.completeExceptionally(error);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.nyala.execution.pipeline;
+
+import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.task.Task;
+import io.nyala.vector.Batch;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance of a pipeline. Each step moves one batch one stage toward the sink, and the deepest stage with pending
+ * output goes first, so at most one batch per stage is in flight. Operators and the sink are created at their first row.
+ */
+final class PipelineTask extends Task {
+    private final Pipeline pipeline;
+    private final SinkFactory sinkFactory;
+    private final NodeStatistics sinkStatistics;
+    private final @Nullable Operator[] operators;
+    private @Nullable Source source;
+    private @Nullable Sink sink;
+
+    /** The stage to poll next. Stage 0 is the source, and stage i is operators[i - 1]. */
+    private int currentStage;
+
+    /** The first stage that may still have output. Its input has ended. */
+    private int firstLiveStage;
+
+    private long stepStartNanos;
+
+    PipelineTask(Pipeline pipeline, SinkFactory sinkFactory, NodeStatistics sinkStatistics) {
+        super(pipeline.group);
+        this.pipeline = pipeline;
+        this.sinkFactory = sinkFactory;
+        this.sinkStatistics = sinkStatistics;
+        this.operators = new Operator[pipeline.stages.size()];
+    }
+
+    @Override
+    protected @Nullable CompletableFuture<?> runUntil(long deadlineNanos) {
+        stepStartNanos = System.nanoTime();
+        while (firstLiveStage <= operators.length && !sinkFactory.isSatisfied()) {
+            CompletableFuture<?> future = currentStage == 0 ? pollSource() : pollOperator();
+            if (future != Pipeline.READY && (!future.isDone() || future.isCompletedExceptionally())) {
+                return future;
+            }
+            if (stepStartNanos - deadlineNanos > 0 || group.isStopped()) {
+                if (firstLiveStage == 0) {
+                    pipeline.addInstances(sinkFactory, sinkStatistics);
+                }
+                return Pipeline.READY;
+            }
+        }
+        if (sink != null) {
+            boolean isFinished = sink.finishInput();
+            chargeStep(sinkStatistics);
+            if (!isFinished) {
+                return sink.getWritableFuture();
+            }
+        }
+        releaseResources();
+        pipeline.finishInstance();
+        return null;
+    }
+
+    @Override
+    protected void releaseResources() {
+        try (Source _ = source;
+                Sink _ = sink) {
+            source = null;
+            sink = null;
+            for (int index = 0; index < operators.length; index++) {
+                Operator operator = operators[index];
+                operators[index] = null;
+                if (operator != null) {
+                    operator.close();
+                }
+            }
+        }
+    }
+
+    private CompletableFuture<?> pollSource() {
+        if (pipeline.checkStopConditions()) {
+            endStage(0);
+            return Pipeline.READY;
+        }
+        if (source == null) {
+            source = pipeline.source.createSource();
+        }
+        Batch batch = source.pollBatch();
+        chargeStep(pipeline.sourceStatistics);
+        if (batch != null) {
+            return pushDownstream(batch, pipeline.sourceStatistics);
+        }
+        if (source.isFinished()) {
+            endStage(0);
+            return Pipeline.READY;
+        }
+        CompletableFuture<?> future = source.getReadyFuture();
+        return future.isDone() ? Pipeline.READY : pipeline.awaitInputOrStop(future);
+    }
+
+    private CompletableFuture<?> pollOperator() {
+        Operator operator = operators[currentStage - 1];
+        NodeStatistics statistics = pipeline.stages.get(currentStage - 1).statistics();
+        Batch batch = operator == null ? null : operator.pollOutput();
+        chargeStep(statistics);
+        if (batch != null) {
+            return pushDownstream(batch, statistics);
+        }
+        if (currentStage == firstLiveStage) {
+            endStage(currentStage);
+        } else if (operator != null && operator.isSatisfied()) {
+            pipeline.checkStopConditions();
+            endStage(currentStage - 1);
+        } else {
+            currentStage--;
+        }
+        return Pipeline.READY;
+    }
+
+    private CompletableFuture<?> pushDownstream(Batch batch, NodeStatistics producerStatistics) {
+        if (batch.rowCount() == 0) {
+            return Pipeline.READY;
+        }
+        producerStatistics.recordOutput(batch.rowCount(), Batches.getNominalBytes(batch));
+        if (currentStage < operators.length) {
+            Operator operator = operators[currentStage];
+            if (operator == null) {
+                operator = pipeline.stages.get(currentStage).factory().get();
+                operators[currentStage] = operator;
+            }
+            currentStage++;
+            operator.pushBatch(batch);
+            chargeStep(pipeline.stages.get(currentStage - 1).statistics());
+            return Pipeline.READY;
+        }
+        if (sink == null) {
+            sink = sinkFactory.createSink();
+        }
+        sink.pushBatch(batch);
+        chargeStep(sinkStatistics);
+        return sink.getWritableFuture();
+    }
+
+    /** Stops polling stage and those before it, and ends the input of the next one. */
+    private void endStage(int stage) {
+        firstLiveStage = stage + 1;
+        currentStage = firstLiveStage;
+        Operator nextOperator = stage < operators.length ? operators[stage] : null;
+        if (nextOperator != null) {
+            nextOperator.finishInput();
+        }
+    }
+
+    private void chargeStep(NodeStatistics statistics) {
+        long nowNanos = System.nanoTime();
+        statistics.addCpuNanos(nowNanos - stepStartNanos);
+        stepStartNanos = nowNanos;
+    }
+}

@@ -1,0 +1,54 @@
+package io.nyala.execution.pipeline;
+
+import io.nyala.vector.Batch;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Emits rows 0 to rowCount - 1 of a finished result, in batches that the instances claim. */
+public final class RangeSourceFactory implements SourceFactory {
+    /** The input that pays for one more instance of a pipeline. */
+    public static final int ROWS_PER_INSTANCE = 32 * 1024;
+
+    private final int rowCount;
+    private final boolean isOrdered;
+    private final RangeReader reader;
+    private final AtomicLong nextRow = new AtomicLong();
+
+    @FunctionalInterface
+    public interface RangeReader {
+        Batch readRows(int firstRow, int rowCount);
+    }
+
+    public RangeSourceFactory(int rowCount, boolean isOrdered, RangeReader reader) {
+        this.rowCount = rowCount;
+        this.isOrdered = isOrdered;
+        this.reader = reader;
+    }
+
+    public static RangeSourceFactory ofBatch(Batch batch) {
+        return new RangeSourceFactory(batch.rowCount(), true, batch::sliceRows);
+    }
+
+    public static int getInstanceCount(long rowCount) {
+        return Math.clamp(rowCount / ROWS_PER_INSTANCE, 1, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public int getUsefulInstanceCount() {
+        return getInstanceCount(rowCount);
+    }
+
+    @Override
+    public boolean isOrdered() {
+        return isOrdered;
+    }
+
+    @Override
+    public Source createSource() {
+        return new SupplierSource(() -> {
+            long firstRow = nextRow.getAndAdd(Batch.TARGET_ROW_COUNT);
+            return firstRow >= rowCount
+                    ? null
+                    : reader.readRows((int) firstRow, (int) Math.min(Batch.TARGET_ROW_COUNT, rowCount - firstRow));
+        });
+    }
+}

@@ -1,0 +1,139 @@
+package io.nyala.execution.sort;
+
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.hash.KeyHasher;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Int128Vector;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.ObjectVector;
+import io.nyala.vector.Values;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One sort key, normalised to a sequence of signed 64-bit words per row. The word at depth 0 orders most values by
+ * itself; deeper words are read only for rows that tie.
+ */
+public record SortColumn(FlatVector values, boolean isDescending, boolean isNullsFirst) {
+    /** The depth of the word that separates NULL from the values that share its leading word. */
+    static final int NULL_DEPTH = -1;
+
+    /** Returned by getNextDepth when rows that tie are equal. */
+    static final int EXHAUSTED = -2;
+
+    private static final int BYTES_PER_WORD = 7;
+
+    public static List<SortColumn> createColumns(Batch batch, List<Column> layout, List<SortKey> keys) {
+        List<SortColumn> columns = new ArrayList<>(keys.size());
+        for (SortKey key : keys) {
+            FlatVector values =
+                    batch.getColumn(Columns.getIndex(layout, key.column())).toFlat();
+            columns.add(new SortColumn(values, key.isDescending(), key.isNullsFirst()));
+        }
+        return columns;
+    }
+
+    /** Writes the word at depth of each of rows[from..to) to words[from..to). May reorder those rows. */
+    void loadWords(int[] rows, int from, int to, int depth, long[] words) {
+        boolean[] nulls = values.nulls();
+        if (depth == NULL_DEPTH) {
+            for (int index = from; index < to; index++) {
+                words[index] = values.isNull(rows[index]) == isNullsFirst ? 0 : 1;
+            }
+            return;
+        }
+        long inversion = isDescending ? -1 : 0;
+        if (values instanceof LongVector vector) {
+            long[] longs = vector.values();
+            for (int index = from; index < to; index++) {
+                words[index] = longs[rows[index]] ^ inversion;
+            }
+        } else if (values instanceof ObjectVector vector && depth > 0) {
+            rankObjects(vector.values(), rows, from, to, words);
+        } else {
+            for (int index = from; index < to; index++) {
+                words[index] = getWord(rows[index], depth) ^ inversion;
+            }
+        }
+        for (int index = from; nulls != null && index < to; index++) {
+            words[index] = nulls[rows[index]] ? getNullWord() : words[index];
+        }
+    }
+
+    /** Returns the depth that orders rows that tie with row, whose word at depth is word. */
+    int getNextDepth(int row, int depth, long word) {
+        if (depth == 0 && values.nulls() != null && word == getNullWord()) {
+            return NULL_DEPTH;
+        }
+        int nextDepth = Math.max(depth, 0) + 1;
+        boolean hasMoreWords = !values.isNull(row)
+                && switch (values) {
+                    case LongVector _, DoubleVector _ -> false;
+                    case BytesVector vector -> vector.lengths()[row] > (long) nextDepth * BYTES_PER_WORD;
+                    case Int128Vector _ -> nextDepth == 2 || (nextDepth == 1 && isExtreme(getWord(row, 0)));
+                    case ObjectVector _ -> nextDepth == 1;
+                };
+        return hasMoreWords ? nextDepth : EXHAUSTED;
+    }
+
+    private long getNullWord() {
+        return isNullsFirst ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+
+    private long getWord(int row, int depth) {
+        return switch (values) {
+            case BytesVector vector -> getStringWord(vector, row, depth);
+            case DoubleVector vector -> getDoubleWord(vector.values()[row]);
+            case Int128Vector vector -> getInt128Word(vector.getHigh(row), vector.low()[row], depth);
+            case ObjectVector vector ->
+                vector.values()[row] instanceof BigDecimal number ? getDoubleWord(number.doubleValue()) : 0;
+            case LongVector vector -> vector.values()[row];
+        };
+    }
+
+    /** Seven bytes, then the number of bytes that remain, up to 8. */
+    private static long getStringWord(BytesVector vector, int row, int depth) {
+        int offset = depth * BYTES_PER_WORD;
+        int remainingLength = vector.lengths()[row] - offset;
+        long prefix = KeyHasher.readPrefix(
+                vector.data(), vector.starts()[row] + offset, Math.min(remainingLength, BYTES_PER_WORD));
+        return (Long.reverseBytes(prefix) | Math.min(remainingLength, BYTES_PER_WORD + 1)) ^ Long.MIN_VALUE;
+    }
+
+    private static long getDoubleWord(double value) {
+        long bits = Double.doubleToLongBits(value + 0.0);
+        return bits ^ (bits >> 63 >>> 1);
+    }
+
+    /** The value saturated to 64 bits, then its high word, then its low word. */
+    private static long getInt128Word(long high, long low, int depth) {
+        if (depth == 0) {
+            return high == low >> 63 ? low : (high >> 63) ^ Long.MAX_VALUE;
+        }
+        return depth == 1 ? high : low ^ Long.MIN_VALUE;
+    }
+
+    private static boolean isExtreme(long word) {
+        return word == Long.MIN_VALUE || word == Long.MAX_VALUE;
+    }
+
+    private void rankObjects(Object[] objects, int[] rows, int from, int to, long[] words) {
+        IntComparator ascending = (left, right) -> Values.compareValues(objects[left], objects[right]);
+        int[] sortedRows = Arrays.copyOfRange(rows, from, to);
+        IntArrays.mergeSort(sortedRows, isDescending ? ascending.reversed() : ascending);
+        System.arraycopy(sortedRows, 0, rows, from, sortedRows.length);
+        words[from] = 0;
+        for (int index = from + 1; index < to; index++) {
+            words[index] = words[index - 1] + (ascending.compare(rows[index - 1], rows[index]) == 0 ? 0 : 1);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.nyala.execution.sort;
+
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Operator;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reduces one instance's input to a few candidates for the first rowLimit rows; a SortedRows then merges the instances.
+ * Once it has seen rowLimit rows, the leading word of the last of them rejects most later rows without a copy.
+ */
+public final class TopNOperator implements Operator {
+    /** A larger limit keeps so many rows that sorting all input once is cheaper. */
+    public static final long MAX_ROW_LIMIT = 256 * 1024;
+
+    private static final int MIN_PRUNED_ROW_COUNT = 1024;
+
+    private final List<Column> columns;
+    private final List<SortKey> keys;
+    private final int rowLimit;
+    private final NodeContext context;
+    private final RowStore candidates;
+    private long thresholdWord = Long.MAX_VALUE;
+    private long[] words = new long[0];
+    private int[] selectedRows = new int[0];
+    private Iterator<Batch> output = Collections.emptyIterator();
+
+    /** @param rowLimit from 1 to MAX_ROW_LIMIT; keys is not empty */
+    public TopNOperator(List<Column> columns, List<SortKey> keys, int rowLimit, NodeContext context) {
+        this.columns = columns;
+        this.keys = keys;
+        this.rowLimit = rowLimit;
+        this.context = context;
+        candidates = new RowStore(Columns.getTypes(columns), context);
+    }
+
+    @Override
+    public void pushBatch(Batch batch) {
+        Batch remainingRows = thresholdWord == Long.MAX_VALUE ? batch : applyThreshold(batch);
+        if (remainingRows.rowCount() > 0) {
+            candidates.addBatch(remainingRows);
+        }
+        if (candidates.getRowCount() >= Math.max(2 * rowLimit, MIN_PRUNED_ROW_COUNT)) {
+            pruneCandidates();
+        }
+    }
+
+    @Override
+    public void finishInput() {
+        output = candidates.getBatches().iterator();
+    }
+
+    @Override
+    public @Nullable Batch pollOutput() {
+        return output.hasNext() ? output.next() : null;
+    }
+
+    @Override
+    public void close() {
+        candidates.close();
+    }
+
+    private Batch applyThreshold(Batch batch) {
+        int rowCount = batch.rowCount();
+        loadLeadingWords(batch);
+        int selectedCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            selectedRows[selectedCount] = row;
+            selectedCount += words[row] <= thresholdWord ? 1 : 0;
+        }
+        return selectedCount == rowCount ? batch : batch.gatherRows(selectedRows, selectedCount);
+    }
+
+    private void pruneCandidates() {
+        Batch batch = candidates.concatenateBatches();
+        int[] rows = new RowSorter(SortColumn.createColumns(batch, columns, keys), batch.rowCount(), rowLimit)
+                .sortRows(context);
+        candidates.close();
+        candidates.addBatch(batch.gatherRows(rows, rowLimit));
+        loadLeadingWords(batch.gatherRows(new int[] {rows[rowLimit - 1]}, 1));
+        thresholdWord = words[0];
+    }
+
+    private void loadLeadingWords(Batch batch) {
+        int rowCount = batch.rowCount();
+        if (words.length < rowCount) {
+            words = new long[rowCount];
+            selectedRows = new int[rowCount];
+        }
+        SortColumn leadingKey =
+                SortColumn.createColumns(batch, columns, keys.subList(0, 1)).getFirst();
+        leadingKey.loadWords(RowRanges.getSequence(rowCount), 0, rowCount, 0, words);
+    }
+}

@@ -1,0 +1,50 @@
+package io.nyala.execution.task;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Resumable work of one TaskGroup. Runs on one pool thread at a time. */
+public abstract class Task {
+    protected final TaskGroup group;
+    private CompletableFuture<?> awaitedFuture = TaskGroup.READY;
+
+    protected Task(TaskGroup group) {
+        this.group = group;
+    }
+
+    /**
+     * Works until about deadlineNanos. Returns null when the task has finished, and otherwise the future after which it
+     * continues. A failure of that future fails the query.
+     */
+    protected abstract @Nullable CompletableFuture<?> runUntil(long deadlineNanos);
+
+    /** Called once, however the task ends. */
+    protected void releaseResources() {}
+
+    final TaskScheduler.QueryQueue getQueue() {
+        return group.getQueue();
+    }
+
+    final void setAwaitedFuture(CompletableFuture<?> future) {
+        awaitedFuture = future;
+    }
+
+    /** Returns whether the task is still runnable. */
+    final boolean runTimeSlice(long deadlineNanos) {
+        try {
+            if (group.shouldContinue()) {
+                awaitedFuture.join();
+                CompletableFuture<?> future = runUntil(deadlineNanos);
+                if (future != null) {
+                    awaitedFuture = future;
+                    return future.isDone() || !group.tryBlockTask(this, future);
+                }
+            }
+        } catch (Throwable error) {
+            group.reportError(error);
+        }
+        group.closeResource(this::releaseResources);
+        group.releaseReference();
+        return false;
+    }
+}

@@ -1,0 +1,219 @@
+package io.nyala.execution.task;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fixed pool that runs tasks in short time slices. A query waits at most in proportion to the CPU time that it has
+ * consumed, so short queries overtake long ones and none starves.
+ */
+public final class TaskScheduler implements AutoCloseable {
+    private static final long TIME_SLICE_NANOS = 2_000_000;
+    private static final long DELAY_PER_CPU_NANO = 4;
+    private static final long MAX_DELAY_NANOS = 400_000_000;
+    private static final long STACK_BYTES = 8 << 20;
+
+    private final int threadCount;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final PriorityQueue<QueryQueue> runnableQueries =
+            new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
+
+    /** A stack, so that the thread with the warmest cache is woken first. */
+    private final Deque<PoolThread> idleThreads = new ArrayDeque<>();
+
+    private int startedThreadCount;
+    private int runnableTaskCount;
+    private boolean isClosed;
+
+    /** The runnable tasks and the time accounts of one query. The scheduler's lock guards the fields. */
+    public final class QueryQueue {
+        private final Deque<Task> tasks = new ArrayDeque<>();
+
+        /** Instances beyond the thread count. They run last, and usually find the input exhausted. */
+        private final Deque<Task> surplusTasks = new ArrayDeque<>();
+
+        private long dueNanos;
+        private long enqueueNanos;
+        private int runningTaskCount;
+        private final AtomicLong cpuNanos = new AtomicLong();
+        private final AtomicLong queuedNanos = new AtomicLong();
+
+        public long getCpuNanos() {
+            return cpuNanos.get();
+        }
+
+        public long getQueuedNanos() {
+            return queuedNanos.get();
+        }
+
+        int getThreadCount() {
+            return threadCount;
+        }
+
+        void submitTask(Task task, boolean isSurplus) {
+            PoolThread idleThread = null;
+            lock.lock();
+            try {
+                addTask(this, task, isSurplus);
+                // A pool thread's task usually ends right after it submits a successor, so that thread takes it.
+                if (!(Thread.currentThread() instanceof PoolThread) || runnableTaskCount > 1) {
+                    idleThread = claimIdleThread();
+                }
+            } finally {
+                lock.unlock();
+            }
+            LockSupport.unpark(idleThread);
+        }
+
+        private boolean isEmpty() {
+            return tasks.isEmpty() && surplusTasks.isEmpty();
+        }
+    }
+
+    private final class PoolThread extends Thread {
+        private volatile boolean isIdle;
+
+        PoolThread(int index) {
+            super(null, null, "query-" + index, STACK_BYTES);
+            setDaemon(true);
+        }
+
+        @Override
+        public void run() {
+            runTasks(this);
+        }
+    }
+
+    public TaskScheduler(int threadCount) {
+        this.threadCount = threadCount;
+    }
+
+    public QueryQueue createQueue() {
+        return new QueryQueue();
+    }
+
+    /** Returns the number of tasks that wait for a thread. */
+    public int getRunnableTaskCount() {
+        lock.lock();
+        try {
+            return runnableTaskCount;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Lets each thread exit once no task is runnable. Tasks submitted later still run. */
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            isClosed = true;
+            while (!idleThreads.isEmpty()) {
+                LockSupport.unpark(claimIdleThread());
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void runTasks(PoolThread thread) {
+        Task task = exchangeTask(thread, null, false);
+        while (task != null || thread.isIdle || !tryExit()) {
+            boolean isRunnable = false;
+            if (task != null) {
+                long startNanos = System.nanoTime();
+                isRunnable = task.runTimeSlice(startNanos + TIME_SLICE_NANOS);
+                task.getQueue().cpuNanos.addAndGet(System.nanoTime() - startNanos);
+            }
+            while (thread.isIdle) {
+                LockSupport.park(this);
+            }
+            task = exchangeTask(thread, task, isRunnable);
+        }
+    }
+
+    private boolean tryExit() {
+        lock.lock();
+        try {
+            boolean isExiting = isClosed && runnableTaskCount == 0;
+            startedThreadCount -= isExiting ? 1 : 0;
+            return isExiting;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Requeues previousTask if it is runnable, and returns the next task, or null after marking thread idle. */
+    private @Nullable Task exchangeTask(PoolThread thread, @Nullable Task previousTask, boolean isRunnable) {
+        PoolThread idleThread = null;
+        lock.lock();
+        try {
+            if (previousTask != null) {
+                QueryQueue previousQueue = previousTask.getQueue();
+                if (--previousQueue.runningTaskCount == 0) {
+                    previousQueue.enqueueNanos = System.nanoTime();
+                }
+                if (isRunnable) {
+                    addTask(previousQueue, previousTask, false);
+                }
+            }
+            QueryQueue queue = runnableQueries.poll();
+            if (queue == null) {
+                if (!isClosed) {
+                    thread.isIdle = true;
+                    idleThreads.push(thread);
+                }
+                return null;
+            }
+            Task task = removeTask(queue);
+            idleThread = runnableTaskCount > 0 ? claimIdleThread() : null;
+            return task;
+        } finally {
+            lock.unlock();
+            LockSupport.unpark(idleThread);
+        }
+    }
+
+    private void addTask(QueryQueue queue, Task task, boolean isSurplus) {
+        if (queue.isEmpty()) {
+            enqueueQuery(queue, System.nanoTime());
+        }
+        (isSurplus ? queue.surplusTasks : queue.tasks).add(task);
+        runnableTaskCount++;
+    }
+
+    private Task removeTask(QueryQueue queue) {
+        long nowNanos = System.nanoTime();
+        Task task = (queue.tasks.isEmpty() ? queue.surplusTasks : queue.tasks).remove();
+        runnableTaskCount--;
+        if (queue.runningTaskCount++ == 0) {
+            queue.queuedNanos.addAndGet(nowNanos - queue.enqueueNanos);
+        }
+        if (!queue.isEmpty()) {
+            enqueueQuery(queue, nowNanos);
+        }
+        return task;
+    }
+
+    private void enqueueQuery(QueryQueue queue, long nowNanos) {
+        queue.enqueueNanos = nowNanos;
+        queue.dueNanos = nowNanos + Math.min(queue.getCpuNanos() * DELAY_PER_CPU_NANO, MAX_DELAY_NANOS);
+        runnableQueries.add(queue);
+    }
+
+    /** Returns an idle thread for the caller to unpark. Threads are started on first need. */
+    private @Nullable PoolThread claimIdleThread() {
+        PoolThread thread = idleThreads.poll();
+        if (thread != null) {
+            thread.isIdle = false;
+        } else if (startedThreadCount < threadCount) {
+            new PoolThread(startedThreadCount++).start();
+        }
+        return thread;
+    }
+}
