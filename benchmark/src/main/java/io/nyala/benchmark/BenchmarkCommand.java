@@ -1,0 +1,23 @@
+package io.nyala.benchmark;
+
+import io.nyala.benchmark.freight.FreightCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of bin/benchmark. */
+@Command(
+        name = "benchmark",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        subcommands = {
+            FreightCommand.class,
+        })
+public final class BenchmarkCommand {
+    private BenchmarkCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new BenchmarkCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+}

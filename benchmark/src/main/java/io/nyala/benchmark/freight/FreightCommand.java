@@ -1,0 +1,136 @@
+package io.nyala.benchmark.freight;
+
+import io.nyala.benchmark.BenchmarkCluster;
+import io.nyala.benchmark.BenchmarkCluster.Worker;
+import io.nyala.benchmark.freight.data.FileGenerator;
+import io.nyala.benchmark.freight.data.FreightData;
+import io.nyala.benchmark.freight.driver.AnswerChecker;
+import io.nyala.benchmark.freight.driver.FreightLoader;
+import io.nyala.benchmark.freight.driver.RunRecord;
+import io.nyala.benchmark.freight.driver.RunReport;
+import io.nyala.benchmark.freight.driver.TrafficOptions;
+import io.nyala.benchmark.freight.driver.WorkloadDriver;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The freight workload: as one command on this machine, or as separate steps on several machines. */
+@Command(name = "freight", description = "The benchmark of the main job")
+public final class FreightCommand {
+    private static final String URLS_DESCRIPTION = "A file with the SQL URL of one worker per line";
+
+    @Command(
+            name = "local",
+            description =
+                    "Starts a cluster, generates and imports the data unless it is there, runs the workload and checks every answer")
+    int runLocally(
+            @Mixin DataOptions dataOptions,
+            @Mixin TrafficOptions traffic,
+            @Option(names = "--dir", required = true, description = "Holds the cluster and its data") Path directory,
+            @Option(names = "--copy-directory", description = "Also receives every Parquet file, for other engines")
+                    @Nullable
+                    Path copyDirectory,
+            @Option(names = "--cluster-argument", description = "Passed on to nyala cluster start") @Nullable
+                    List<String> clusterArguments,
+            @Option(names = "--keep-running", description = "Leaves the cluster running") boolean keepsRunning)
+            throws Exception {
+        FreightData data = dataOptions.createData();
+        BenchmarkCluster cluster = BenchmarkCluster.startCluster(
+                directory.resolve("cluster"),
+                dataOptions.getWorkerCount(),
+                Objects.requireNonNullElse(clusterArguments, List.of()));
+        RunRecord run;
+        try {
+            List<Worker> workers = cluster.listWorkers();
+            List<String> urls = workers.stream().map(Worker::sqlUrl).toList();
+            Path urlsFile = directory.resolve("urls");
+            if (!Files.exists(urlsFile)) {
+                FreightLoader.generateAndImport(
+                        data,
+                        urls,
+                        workers.stream().map(Worker::importDirectory).toList(),
+                        directory.resolve("staging"),
+                        copyDirectory);
+                Files.write(urlsFile, urls);
+            }
+            run = new WorkloadDriver(data, urls, traffic).runWorkload();
+        } finally {
+            if (!keepsRunning) {
+                cluster.close();
+            }
+        }
+        return checkAndReport(run);
+    }
+
+    @Command(name = "generate", description = "Writes the files of one worker into its import directory")
+    void generateFiles(
+            @Mixin DataOptions dataOptions,
+            @Option(
+                            names = "--worker-index",
+                            required = true,
+                            description = "From 0; consecutive workers must be in different racks")
+                    int workerIndex,
+            @Option(names = "--import-directory", required = true) Path importDirectory) {
+        FreightData data = dataOptions.createData();
+        new FileGenerator(
+                        dataOptions.getWorkerCount(),
+                        Map.of(workerIndex, importDirectory),
+                        importDirectory.resolve("staging"),
+                        null)
+                .generateTables(FreightLoader.listTables(data));
+    }
+
+    @Command(name = "import", description = "Creates the tables and imports the files that every worker has generated")
+    void importFiles(
+            @Mixin DataOptions dataOptions,
+            @Option(names = "--urls", required = true, description = URLS_DESCRIPTION) Path urlsFile)
+            throws Exception {
+        FreightLoader.importTables(FreightLoader.listTables(dataOptions.createData()), Files.readAllLines(urlsFile));
+    }
+
+    @Command(name = "run", description = "Runs the workload against a loaded cluster and checks every answer")
+    int runWorkload(
+            @Mixin DataOptions dataOptions,
+            @Mixin TrafficOptions traffic,
+            @Option(names = "--urls", required = true, description = URLS_DESCRIPTION) Path urlsFile,
+            @Option(names = "--record", description = "Saves the run for the check command, instead of checking it now")
+                    @Nullable
+                    Path recordFile)
+            throws Exception {
+        RunRecord run =
+                new WorkloadDriver(dataOptions.createData(), Files.readAllLines(urlsFile), traffic).runWorkload();
+        if (recordFile == null) {
+            return checkAndReport(run);
+        }
+        run.writeFile(recordFile);
+        System.out.println("Answers are not checked yet.");
+        new RunReport(run).printReport(System.out);
+        return 0;
+    }
+
+    @Command(name = "check", description = "Checks every answer of a recorded run, and reports its figures")
+    int checkRecord(
+            @Parameters(paramLabel = "RECORD") Path recordFile,
+            @Option(
+                            names = "--shard-count",
+                            defaultValue = "1",
+                            description = "Divides the check among this many machines")
+                    int shardCount,
+            @Option(names = "--shard-index", defaultValue = "0") int shardIndex) {
+        return checkAndReport(RunRecord.readFile(recordFile).selectShard(shardIndex, shardCount));
+    }
+
+    private static int checkAndReport(RunRecord run) {
+        RunRecord checkedRun = new AnswerChecker(run).checkAnswers();
+        RunReport report = new RunReport(checkedRun);
+        report.printReport(System.out);
+        return report.hasFailures() ? 1 : 0;
+    }
+}

@@ -1,0 +1,73 @@
+package io.nyala.benchmark.freight.driver;
+
+import io.nyala.benchmark.freight.data.FreightData;
+import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
+import io.nyala.benchmark.freight.query.FreightQuery;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Compares each result with the expected rows of every committed state that the query may have read. */
+public final class AnswerChecker {
+    static final String WRONG_ANSWER = "wrong answer";
+
+    private final RunRecord run;
+    private final FreightData data;
+
+    public AnswerChecker(RunRecord run) {
+        this.run = run;
+        this.data = new FreightData(run.dataSeed(), run.scale(), run.hasAllTables());
+    }
+
+    /** Returns the run with an error on each query whose answer is wrong. */
+    public RunRecord checkAnswers() {
+        return run.withQueries(
+                run.queries().parallelStream().map(this::checkAnswer).toList());
+    }
+
+    public static List<String> readRows(ResultSet result) throws SQLException {
+        int columnCount = result.getMetaData().getColumnCount();
+        List<String> rows = new ArrayList<>();
+        while (result.next()) {
+            StringBuilder row = new StringBuilder();
+            for (int column = 1; column <= columnCount; column++) {
+                row.append(column > 1 ? "|" : "").append(result.getString(column));
+            }
+            rows.add(row.toString());
+        }
+        return rows;
+    }
+
+    static long computeDigest(List<String> rows) {
+        try {
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256")
+                            .digest(String.join("\n", rows).getBytes(StandardCharsets.UTF_8)))
+                    .getLong();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private QueryOutcome checkAnswer(QueryOutcome outcome) {
+        FreightQuery query = FreightQuery.createQuery(data, outcome.queryClass(), outcome.seed());
+        if (outcome.error() != null
+                || IntStream.rangeClosed(outcome.minWriteCount(), outcome.maxWriteCount())
+                        .anyMatch(writeCount ->
+                                computeDigest(query.expectedRows().apply(writeCount)) == outcome.resultDigest())) {
+            return outcome;
+        }
+        System.out.printf(
+                "Wrong answer after %d to %d writes:%n%s%nExpected: %s%n",
+                outcome.minWriteCount(),
+                outcome.maxWriteCount(),
+                query.sql(),
+                query.expectedRows().apply(outcome.minWriteCount()));
+        return outcome.withError(WRONG_ANSWER);
+    }
+}

@@ -1,0 +1,110 @@
+package io.nyala.benchmark.freight.driver;
+
+import io.nyala.benchmark.BenchmarkCluster;
+import io.nyala.benchmark.freight.data.FileGenerator;
+import io.nyala.benchmark.freight.data.FreightData;
+import io.nyala.benchmark.freight.data.TableSpec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the freight tables and registers their files with ALTER TABLE ... IMPORT FILES. */
+public final class FreightLoader {
+    private static final int SESSION_COUNT = 16;
+    /** On one machine the import trees of all cold tables would take 6 million directories, so they go in groups. */
+    private static final int TABLES_PER_GROUP = 200;
+
+    private FreightLoader() {}
+
+    public static List<TableSpec> listTables(FreightData data) {
+        return Stream.concat(
+                        data.getHotTables().stream(),
+                        IntStream.range(0, data.coldTables.getTableCount()).mapToObj(data.coldTables::getTable))
+                .toList();
+    }
+
+    /** Loads a cluster whose workers are all on this machine. */
+    public static void generateAndImport(
+            FreightData data,
+            List<String> urls,
+            List<Path> importDirectories,
+            Path stagingDirectory,
+            @Nullable Path copyDirectory)
+            throws InterruptedException, ExecutionException {
+        Map<Integer, Path> directories = IntStream.range(0, urls.size())
+                .boxed()
+                .collect(Collectors.toMap(index -> index, importDirectories::get));
+        FileGenerator generator = new FileGenerator(urls.size(), directories, stagingDirectory, copyDirectory);
+        for (List<TableSpec> tables : listTables(data).stream()
+                .gather(java.util.stream.Gatherers.windowFixed(TABLES_PER_GROUP))
+                .toList()) {
+            long startNanos = System.nanoTime();
+            generator.generateTables(tables);
+            System.out.printf(
+                    "Generated %d tables up to %s in %.1f s%n",
+                    tables.size(), tables.getLast().name(), (double) (System.nanoTime() - startNanos) / 1e9);
+            importTables(tables, urls);
+            importDirectories.parallelStream()
+                    .forEach(directory -> tables.forEach(table -> deleteTree(directory.resolve(table.name()))));
+        }
+        deleteTree(stagingDirectory);
+    }
+
+    /** Replaces any table of the same name. */
+    public static void importTables(List<TableSpec> tables, List<String> urls)
+            throws InterruptedException, ExecutionException {
+        long startNanos = System.nanoTime();
+        Queue<TableSpec> pendingTables = new ConcurrentLinkedQueue<>(tables);
+        List<Callable<Void>> sessions = IntStream.range(0, SESSION_COUNT)
+                .<Callable<Void>>mapToObj(index -> () -> {
+                    try (Connection connection =
+                                    BenchmarkCluster.openConnection(urls.get(index * urls.size() / SESSION_COUNT));
+                            Statement statement = connection.createStatement()) {
+                        for (TableSpec table = pendingTables.poll(); table != null; table = pendingTables.poll()) {
+                            statement.execute("DROP TABLE IF EXISTS " + table.name());
+                            statement.execute(table.formatCreateStatement());
+                            statement.execute(
+                                    "ALTER TABLE %s IMPORT FILES FROM '%s'".formatted(table.name(), table.name()));
+                        }
+                    }
+                    return null;
+                })
+                .toList();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Void> session : executor.invokeAll(sessions)) {
+                session.get();
+            }
+        }
+        System.out.printf(
+                "Imported %d tables in %.1f s%n", tables.size(), (double) (System.nanoTime() - startNanos) / 1e9);
+    }
+
+    private static void deleteTree(Path root) {
+        if (!Files.exists(root)) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList().reversed()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.nyala.benchmark.freight.driver;
+
+import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
+import io.nyala.benchmark.freight.driver.RunRecord.WriteOutcome;
+import java.io.PrintStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The figures of a run. A failed, refused or wrong query counts as infinite latency. */
+public final class RunReport {
+    private static final int TIMELINE_SECONDS = 10;
+
+    private final RunRecord run;
+    private final List<QueryOutcome> measured;
+
+    public RunReport(RunRecord run) {
+        this.run = run;
+        this.measured = run.queries().stream()
+                .filter(query -> query.arrivalSeconds() >= run.warmupSeconds())
+                .toList();
+    }
+
+    public boolean hasFailures() {
+        return listErrors().findAny().isPresent();
+    }
+
+    public double getP99Millis() {
+        return getPercentile(getLatencies(measured), 0.99);
+    }
+
+    public void printReport(PrintStream output) {
+        groupQueries(measured, query -> query.queryClass() + " " + query.templateName())
+                .forEach((name, queries) -> printRow(output, name.toLowerCase(Locale.ROOT), getLatencies(queries)));
+        output.printf("p99 ms per %d s from %s:", TIMELINE_SECONDS, Instant.ofEpochMilli(run.startEpochMillis()));
+        groupQueries(run.queries(), query -> (int) query.arrivalSeconds() / TIMELINE_SECONDS)
+                .values()
+                .forEach(queries -> output.printf(" %.0f", getPercentile(getLatencies(queries), 0.99)));
+        output.println();
+        listErrors()
+                .collect(Collectors.groupingBy(error -> error.replaceAll("\\d+", "N"), Collectors.toList()))
+                .values()
+                .stream()
+                .limit(8)
+                .forEach(errors -> output.printf("%d errors like: %s%n", errors.size(), errors.getFirst()));
+        output.printf("%-32s %7s %9s %9s %9s%n", "latency in ms", "count", "p50", "p99", "max");
+        run.writes().stream()
+                .collect(Collectors.groupingBy(WriteOutcome::kind, TreeMap::new, Collectors.toList()))
+                .forEach((kind, writes) -> printRow(
+                        output,
+                        kind,
+                        writes.stream()
+                                .mapToDouble(write ->
+                                        write.error() == null ? write.latencyMillis() : Double.POSITIVE_INFINITY)
+                                .sorted()
+                                .toArray()));
+        printRow(
+                output,
+                "warm-up",
+                getLatencies(run.queries().stream()
+                        .filter(query -> query.arrivalSeconds() < run.warmupSeconds())
+                        .toList()));
+        groupQueries(measured, QueryOutcome::queryClass)
+                .forEach((queryClass, queries) ->
+                        printRow(output, queryClass.name().toLowerCase(Locale.ROOT), getLatencies(queries)));
+        printRow(output, "all", getLatencies(measured));
+        output.printf(
+                "rate %.0f/s, %d queries, %d failed, %d wrong, p99 %.1f ms%n",
+                run.rate(),
+                run.queries().size(),
+                run.queries().stream().filter(query -> query.error() != null).count(),
+                listErrors().filter(AnswerChecker.WRONG_ANSWER::equals).count(),
+                getP99Millis());
+    }
+
+    private Stream<String> listErrors() {
+        return Stream.concat(
+                        run.queries().stream().map(QueryOutcome::error),
+                        run.writes().stream().map(WriteOutcome::error))
+                .filter(Objects::nonNull);
+    }
+
+    private static <K extends Comparable<K>> Map<K, List<QueryOutcome>> groupQueries(
+            List<QueryOutcome> queries, Function<QueryOutcome, K> classifier) {
+        return queries.stream().collect(Collectors.groupingBy(classifier, TreeMap::new, Collectors.toList()));
+    }
+
+    private static void printRow(PrintStream output, String name, double[] sortedLatencies) {
+        if (sortedLatencies.length > 0) {
+            output.printf(
+                    "%-32s %7d %9.1f %9.1f %9.1f%n",
+                    name,
+                    sortedLatencies.length,
+                    getPercentile(sortedLatencies, 0.5),
+                    getPercentile(sortedLatencies, 0.99),
+                    getPercentile(sortedLatencies, 1));
+        }
+    }
+
+    private static double[] getLatencies(List<QueryOutcome> queries) {
+        return queries.stream()
+                .mapToDouble(query -> query.error() == null ? query.latencyMillis() : Double.POSITIVE_INFINITY)
+                .sorted()
+                .toArray();
+    }
+
+    /** Uses the nearest rank. */
+    private static double getPercentile(double[] sortedValues, double fraction) {
+        return sortedValues.length == 0
+                ? Double.NaN
+                : sortedValues[(int) Math.ceil(fraction * sortedValues.length) - 1];
+    }
+}

@@ -1,0 +1,39 @@
+package io.nyala.benchmark.freight.driver;
+
+import io.nyala.benchmark.freight.query.QueryClass;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The shape of one run's traffic. */
+public final class TrafficOptions {
+    @Option(names = "--rate", description = "Queries per second; default ${DEFAULT-VALUE}")
+    public double rate = 60;
+
+    @Option(names = "--seconds", description = "The length of the measured run; default ${DEFAULT-VALUE}")
+    public int durationSeconds = 120;
+
+    @Option(
+            names = "--warmup-seconds",
+            description =
+                    "Traffic before the measured run, which is checked and reported apart; default ${DEFAULT-VALUE}")
+    public int warmupSeconds = 60;
+
+    @Option(names = "--sessions", description = "Default ${DEFAULT-VALUE}")
+    public int sessionCount = 400;
+
+    @Option(names = "--seed", description = "Of the arrivals and literals; default: a new one each run")
+    public long seed = System.nanoTime();
+
+    @Option(names = "--reads-only", description = "Sends no loads or ALTERs")
+    public boolean isReadOnly;
+
+    @Option(names = "--set", description = "A session setting, as name=value")
+    public List<String> settings = new ArrayList<>();
+
+    @Option(
+            names = "--classes",
+            split = ",",
+            description = "Sends only these of ${COMPLETION-CANDIDATES}, each at its share of the rate")
+    public List<QueryClass> classes = List.of(QueryClass.values());
+}

@@ -1,0 +1,219 @@
+package io.nyala.benchmark.freight.driver;
+
+import io.nyala.benchmark.BenchmarkCluster;
+import io.nyala.benchmark.freight.data.FreightData;
+import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
+import io.nyala.benchmark.freight.query.FreightQuery;
+import io.nyala.benchmark.freight.query.QueryClass;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * Sends open-loop traffic. Arrivals follow a Poisson process, with dashboards in bursts, and wait for an idle session.
+ * Latency counts from the scheduled arrival to the last row.
+ */
+public final class WorkloadDriver {
+    private static final int DASHBOARD_BURST_SIZE = 4;
+    private static final int CONNECTING_THREAD_COUNT = 16;
+    /** An arrival that finds no session for this long counts as failed, which bounds the time of an overloaded run. */
+    private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(30);
+    /** The workload specifies that a sweep runs on every node, as 5,000 or more instances. */
+    private static final int SWEEP_INSTANCES_PER_NODE = 21;
+
+    /** How the driver reaches an engine. */
+    public interface Target {
+        Connection openSession(int sessionIndex) throws SQLException;
+
+        default String formatSql(FreightQuery query) {
+            return query.sql();
+        }
+    }
+
+    private record Arrival(double seconds, QueryClass queryClass, long seed) {}
+
+    private record Session(int index, Connection connection) {}
+
+    private final FreightData data;
+    private final Target target;
+    private final TrafficOptions options;
+    private final WriteTraffic writes;
+    private final BlockingQueue<Session> idleSessions = new LinkedBlockingQueue<>();
+    private final Queue<QueryOutcome> outcomes = new ConcurrentLinkedQueue<>();
+
+    /** Spreads the sessions over the Nyala workers at urls. */
+    public WorkloadDriver(FreightData data, List<String> urls, TrafficOptions options) {
+        this(
+                data,
+                sessionIndex -> BenchmarkCluster.openConnection(urls.get(sessionIndex % urls.size())),
+                urls,
+                options);
+    }
+
+    /** @param writeUrls the Nyala workers that take the writes, or none if target is another engine */
+    public WorkloadDriver(FreightData data, Target target, List<String> writeUrls, TrafficOptions options) {
+        this.data = data;
+        this.target = target;
+        this.options = options;
+        this.writes = new WriteTraffic(data, writeUrls);
+    }
+
+    public RunRecord runWorkload() throws SQLException, InterruptedException, ExecutionException {
+        if (!options.isReadOnly) {
+            writes.resetTables();
+        }
+        openSessions();
+        List<Arrival> arrivals = drawArrivals();
+        long startEpochMillis = System.currentTimeMillis();
+        long startNanos = System.nanoTime();
+        try (ExecutorService executor = Executors.newCachedThreadPool();
+                ExecutorService queryExecutor = Executors.newVirtualThreadPerTaskExecutor()) {
+            if (!options.isReadOnly) {
+                writes.startWrites(
+                        executor,
+                        startNanos
+                                + Duration.ofSeconds((long) options.warmupSeconds + options.durationSeconds)
+                                        .toNanos());
+            }
+            for (Arrival arrival : arrivals) {
+                long dueNanos = startNanos + (long) (arrival.seconds() * 1e9);
+                sleepUntil(dueNanos);
+                queryExecutor.execute(() -> outcomes.add(runQuery(arrival, dueNanos)));
+            }
+        }
+        for (Session session : idleSessions) {
+            session.connection().close();
+        }
+        if (outcomes.size() != arrivals.size()) {
+            throw new IllegalStateException(
+                    "%d of %d arrivals have no outcome".formatted(arrivals.size() - outcomes.size(), arrivals.size()));
+        }
+        return new RunRecord(
+                data.seed,
+                data.scale,
+                data.hasAllTables,
+                options.rate,
+                startEpochMillis,
+                options.warmupSeconds,
+                List.copyOf(outcomes),
+                List.copyOf(writes.outcomes));
+    }
+
+    static void sleepUntil(long dueNanos) {
+        while (dueNanos - System.nanoTime() > 0) {
+            LockSupport.parkNanos(dueNanos - System.nanoTime());
+        }
+    }
+
+    static double getElapsedMillis(long startNanos) {
+        return (double) (System.nanoTime() - startNanos) / 1e6;
+    }
+
+    private void openSessions() throws InterruptedException, ExecutionException {
+        try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
+            List<Future<Session>> sessions = new ArrayList<>(executor.invokeAll(IntStream.range(0, options.sessionCount)
+                    .<Callable<Session>>mapToObj(index -> () -> openSession(index))
+                    .toList()));
+            Collections.shuffle(sessions, new SplittableRandom(options.seed));
+            for (Future<Session> session : sessions) {
+                idleSessions.add(session.get());
+            }
+        }
+    }
+
+    private Session openSession(int index) throws SQLException {
+        Connection connection = target.openSession(index);
+        try (Statement statement = connection.createStatement()) {
+            for (String setting : options.settings) {
+                statement.execute("SET " + setting);
+            }
+        }
+        return new Session(index, connection);
+    }
+
+    private List<Arrival> drawArrivals() {
+        SplittableRandom random = new SplittableRandom(options.seed);
+        List<Arrival> arrivals = new ArrayList<>();
+        for (QueryClass queryClass : options.classes) {
+            int burstSize = queryClass == QueryClass.DASHBOARD ? DASHBOARD_BURST_SIZE : 1;
+            double meanGapSeconds = burstSize / (options.rate * queryClass.getShare());
+            for (double seconds = meanGapSeconds * random.nextExponential();
+                    seconds < options.warmupSeconds + options.durationSeconds;
+                    seconds += meanGapSeconds * random.nextExponential()) {
+                for (int index = 0; index < burstSize; index++) {
+                    arrivals.add(new Arrival(seconds, queryClass, random.nextLong()));
+                }
+            }
+        }
+        arrivals.sort(Comparator.comparingDouble(Arrival::seconds));
+        return arrivals;
+    }
+
+    private QueryOutcome runQuery(Arrival arrival, long dueNanos) {
+        FreightQuery query = FreightQuery.createQuery(data, arrival.queryClass(), arrival.seed());
+        WriteCounter counter = switch (query.liveTable()) {
+            case NONE -> new WriteCounter();
+            case SHIPMENTS -> writes.shipmentWrites;
+            case SENSOR_READINGS -> writes.partitionLoads;
+        };
+        String sql = target.formatSql(query);
+        if (arrival.queryClass() == QueryClass.SWEEP && data.hasAllTables) {
+            sql = "SET LOCAL instances_per_node = %d; SET LOCAL node_opening_micros = 0; %s"
+                    .formatted(SWEEP_INSTANCES_PER_NODE, sql);
+        }
+        int minWriteCount = 0;
+        List<String> rows = List.of();
+        String error = null;
+        try {
+            Session session = idleSessions.poll(SESSION_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            if (session == null) {
+                throw new SQLException("no session became idle within " + SESSION_TIMEOUT.toSeconds() + " s");
+            }
+            minWriteCount = counter.acknowledgedCount.get();
+            rows = executeQuery(session, sql);
+        } catch (SQLException | InterruptedException e) {
+            error = query.templateName() + ": " + e.getMessage();
+        }
+        return new QueryOutcome(
+                arrival.queryClass(),
+                query.templateName(),
+                arrival.seed(),
+                arrival.seconds(),
+                getElapsedMillis(dueNanos),
+                AnswerChecker.computeDigest(rows),
+                minWriteCount,
+                counter.sentCount.get(),
+                error);
+    }
+
+    /** A session whose connection has broken moves to the next worker. */
+    private List<String> executeQuery(Session session, String sql) throws SQLException {
+        try (Statement statement = session.connection().createStatement()) {
+            boolean hasRows = statement.execute(sql);
+            while (!hasRows && statement.getUpdateCount() >= 0) {
+                hasRows = statement.getMoreResults();
+            }
+            return AnswerChecker.readRows(statement.getResultSet());
+        } finally {
+            idleSessions.add(session.connection().isClosed() ? openSession(session.index() + 1) : session);
+        }
+    }
+}

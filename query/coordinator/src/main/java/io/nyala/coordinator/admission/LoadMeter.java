@@ -1,0 +1,49 @@
+package io.nyala.coordinator.admission;
+
+import io.nyala.common.MonotonicClock;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Computes a worker's load figure: ten times the mean number of queries per processor that wanted to run. */
+public final class LoadMeter {
+    /** The load at which queries arrive as fast as a worker finishes them, and begin to queue. */
+    public static final int OVERLOAD_THRESHOLD = 30;
+
+    private static final double LOAD_PER_QUERY = 10;
+
+    private final MonotonicClock clock;
+    private final int processorCount;
+    private final LongAdder demandNanos = new LongAdder();
+    private long lastReadNanos;
+
+    public LoadMeter(MonotonicClock clock, int processorCount) {
+        this.clock = clock;
+        this.processorCount = processorCount;
+        this.lastReadNanos = clock.getNanos();
+    }
+
+    /** Adds time during which a query was running on a processor or waiting for one. */
+    public void recordDemand(long nanos) {
+        demandNanos.add(nanos);
+    }
+
+    /** Returns the load since the previous call. */
+    public synchronized int readLoad() {
+        long nowNanos = clock.getNanos();
+        double queryCount = (double) demandNanos.sumThenReset() / (double) Math.max(1, nowNanos - lastReadNanos);
+        lastReadNanos = nowNanos;
+        return (int) Math.min(LOAD_PER_QUERY * queryCount / processorCount, 100_000);
+    }
+
+    /** Whether most of the available workers are overloaded. */
+    public static boolean isClusterSaturated(MembershipView view) {
+        List<WorkerInfo> workers = view.getAvailableWorkers();
+        return 2
+                        * workers.stream()
+                                .filter(worker -> worker.load() >= OVERLOAD_THRESHOLD)
+                                .count()
+                > workers.size();
+    }
+}

@@ -1,0 +1,55 @@
+package io.nyala.coordinator.attempt;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.proto.Failure;
+import io.nyala.storage.ReplicaFailureException;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Conversions between exceptions and the failure reports that decide whether and where a query is retried. */
+final class Failures {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+
+    private Failures() {}
+
+    /** Classifies an error that was raised on worker localName. */
+    static Failure classifyError(Throwable error, String localName) {
+        NyalaException exception = NyalaException.from(error);
+        if (exception instanceof ReplicaFailureException replica) {
+            return createFailure(Failure.Kind.REPLICA, replica.getWorkerName(), exception).toBuilder()
+                    .setFileId(replica.getFileId())
+                    .build();
+        }
+        if (exception.getSqlState() == SqlState.INTERNAL_ERROR) {
+            LOGGER.error("Fragment failed", exception);
+        }
+        Failure.Kind kind = switch (exception.getSqlState()) {
+            case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, ADMIN_SHUTDOWN, IO_ERROR, DISK_FULL -> Failure.Kind.NODE;
+            default -> Failure.Kind.STATEMENT;
+        };
+        return createFailure(kind, localName, exception);
+    }
+
+    static Failure createFailure(Failure.Kind kind, String workerName, NyalaException cause) {
+        return Failure.newBuilder()
+                .setKind(kind)
+                .setWorkerName(workerName)
+                .setSqlState(cause.getSqlState().getCode())
+                .setMessage(cause.getMessage())
+                .setHint(Objects.requireNonNullElse(cause.getHint(), ""))
+                .build();
+    }
+
+    static NyalaException createException(Failure failure) {
+        String message = switch (failure.getKind()) {
+            case NODE ->
+                "worker %s failed during the query: %s".formatted(failure.getWorkerName(), failure.getMessage());
+            case LINK -> "cannot send rows to worker %s: %s".formatted(failure.getWorkerName(), failure.getMessage());
+            default -> failure.getMessage();
+        };
+        return new NyalaException(SqlState.fromCode(failure.getSqlState()), message)
+                .withHint(failure.getHint().isEmpty() ? null : failure.getHint());
+    }
+}

@@ -1,0 +1,288 @@
+package io.nyala.coordinator.attempt;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
+import io.nyala.coordinator.exchange.Endpoint;
+import io.nyala.coordinator.exchange.Outbox;
+import io.nyala.coordinator.exchange.StreamListener;
+import io.nyala.coordinator.proto.Failure;
+import io.nyala.coordinator.proto.FragmentProfile;
+import io.nyala.coordinator.proto.Frame;
+import io.nyala.coordinator.proto.NodeReport;
+import io.nyala.coordinator.proto.NodeStatistics;
+import io.nyala.execution.ExecutionStatistics;
+import io.nyala.execution.ExecutionStatistics.FragmentStatistics;
+import io.nyala.execution.QueryHandle;
+import io.nyala.execution.exchange.ExchangeSink;
+import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode.RemoteSource;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** This node's fragments of one attempt, from the start message until all their output has been delivered. */
+final class HostedAttempt implements StreamListener {
+    private final FragmentHost host;
+    private final long attemptId;
+    private final int nodeIndex;
+    private final String coordinatorName;
+    private final Consumer<NodeReport> reporter;
+    private final long arrivalNanos = System.nanoTime();
+    private final CompletableFuture<Void> endFuture = new CompletableFuture<>();
+    private final List<Outbox> outboxes = new ArrayList<>();
+    private final List<Frame> inlineFrames = new ArrayList<>();
+    private final BitSet scanningFragmentIds = new BitSet();
+    private int unfinishedOutputCount;
+    private long setupNanos;
+    private long meteredNanos;
+    private boolean isProfiled;
+    private boolean isEnded;
+    private @Nullable QueryHandle handle;
+
+    HostedAttempt(
+            FragmentHost host, long attemptId, int nodeIndex, String coordinatorName, Consumer<NodeReport> reporter) {
+        this.host = host;
+        this.attemptId = attemptId;
+        this.nodeIndex = nodeIndex;
+        this.coordinatorName = coordinatorName;
+        this.reporter = reporter;
+    }
+
+    /** Completes when this node holds nothing more for the attempt. */
+    CompletableFuture<Void> getEndFuture() {
+        return endFuture;
+    }
+
+    /** @param resultSink the output of the root fragment, on the coordinator */
+    void startFragments(Supplier<NodeAssignment> assignmentSource, @Nullable ExchangeSink resultSink) {
+        try {
+            if (!host.exchange.startAttempt(attemptId)) {
+                throw new NyalaException(
+                        SqlState.CONNECTION_FAILURE, "the start message arrived after its attempt had ended");
+            }
+            NodeAssignment assignment = assignmentSource.get();
+            List<FragmentAssignment> fragments = assignment.fragments().stream()
+                    .map(work -> connectFragment(assignment, work, resultSink))
+                    .toList();
+            synchronized (this) {
+                isProfiled = assignment.isProfiled();
+                unfinishedOutputCount = fragments.size();
+                setupNanos = System.nanoTime() - arrivalNanos;
+            }
+            QueryHandle startedHandle = host.engine.startQuery(fragments, assignment.context());
+            boolean wasEnded;
+            synchronized (this) {
+                handle = startedHandle;
+                wasEnded = isEnded;
+            }
+            if (wasEnded) {
+                releaseResources();
+            }
+            startedHandle.getCompletionFuture().whenComplete((_, error) -> finishExecution(error));
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
+            finishExecution(e);
+        }
+    }
+
+    /** Stops without a report. */
+    void cancelAttempt() {
+        if (markEnded()) {
+            releaseResources();
+        }
+    }
+
+    /** Adds the processor demand since the last call to the worker's load. */
+    synchronized void meterLoad() {
+        if (handle != null) {
+            meterLoad(handle.getStatistics());
+        }
+    }
+
+    synchronized NodeStatistics getStatistics() {
+        NodeStatistics.Builder result = NodeStatistics.newBuilder().setElapsedNanos(System.nanoTime() - arrivalNanos);
+        if (handle == null) {
+            return result.setQueuedNanos(result.getElapsedNanos()).build();
+        }
+        ExecutionStatistics statistics = handle.getStatistics();
+        meterLoad(statistics);
+        result.setCpuNanos(statistics.cpuNanos())
+                .setQueuedNanos(statistics.queuedNanos())
+                .setPeakMemoryBytes(statistics.peakMemoryBytes())
+                .setScannedRowCount(statistics.scannedRowCount());
+        int finishedScanCount = 0;
+        for (FragmentStatistics fragment : statistics.fragments()) {
+            result.setInstanceCount(result.getInstanceCount() + fragment.instanceCount());
+            result.setLastStartNanos(Math.max(result.getLastStartNanos(), setupNanos + fragment.startNanos()));
+            if (scanningFragmentIds.get(fragment.fragmentId()) && fragment.endNanos() > 0) {
+                finishedScanCount++;
+                result.setScanEndNanos(Math.max(result.getScanEndNanos(), setupNanos + fragment.endNanos()));
+            }
+            if (isProfiled) {
+                result.addFragments(createProfile(fragment));
+            }
+        }
+        return result.setAreScansFinished(finishedScanCount == scanningFragmentIds.cardinality())
+                .build();
+    }
+
+    @Override
+    public boolean isCoordinator(Endpoint receiver) {
+        return receiver.name().equals(coordinatorName);
+    }
+
+    @Override
+    public synchronized void addInlineFrame(Frame frame) {
+        inlineFrames.add(frame);
+    }
+
+    /** The last fragment's frames wait for the completion report. Others cannot: this node may depend on them. */
+    @Override
+    public void finishFragmentOutput() {
+        NodeReport report;
+        synchronized (this) {
+            if (--unfinishedOutputCount == 0 || inlineFrames.isEmpty() || isEnded) {
+                return;
+            }
+            report = takeInlineFrames().build();
+            reporter.accept(report);
+        }
+    }
+
+    @Override
+    public void failLink(Endpoint receiver, NyalaException cause) {
+        failAttempt(Failures.createFailure(Failure.Kind.LINK, receiver.name(), cause));
+    }
+
+    private FragmentAssignment connectFragment(
+            NodeAssignment assignment, FragmentWork work, @Nullable ExchangeSink resultSink) {
+        Fragment fragment = work.fragment();
+        Map<Integer, ExchangeSource> sources = new HashMap<>();
+        Map<Integer, List<ScanSplit>> splits = new HashMap<>();
+        PlanTraversal.visitNodes(fragment.root(), node -> {
+            if (node instanceof RemoteSource source) {
+                sources.put(
+                        source.fragmentId(),
+                        host.exchange.openSource(
+                                attemptId,
+                                source.fragmentId(),
+                                assignment.nodeCounts().get(source.fragmentId())));
+            } else if (node instanceof TableScan scan) {
+                splits.put(scan.scanId(), assignment.splitsByScanId().getOrDefault(scan.scanId(), List.of()));
+            }
+        });
+        ExchangeSink sink = fragment.output() == Fragment.Output.RESULT
+                ? Objects.requireNonNull(resultSink)
+                : openOutbox(assignment, work);
+        return new FragmentAssignment(
+                fragment, splits, sources, sink, assignment.instancesPerNode(), assignment.getWriteContext());
+    }
+
+    private Outbox openOutbox(NodeAssignment assignment, FragmentWork work) {
+        int fragmentId = work.fragment().id();
+        Outbox outbox = host.exchange.openOutbox(
+                attemptId, fragmentId, nodeIndex, assignment.nodeCounts().get(fragmentId), work.receivers(), this);
+        synchronized (this) {
+            outboxes.add(outbox);
+            scanningFragmentIds.set(fragmentId, work.fragment().placement() == Fragment.Placement.SOURCE);
+        }
+        return outbox;
+    }
+
+    private void finishExecution(@Nullable Throwable error) {
+        if (error != null) {
+            failAttempt(Failures.classifyError(error, host.getLocalName()));
+            return;
+        }
+        CompletableFuture<Void> delivery;
+        synchronized (this) {
+            if (isEnded) {
+                return;
+            }
+            delivery = CompletableFuture.allOf(
+                    outboxes.stream().map(Outbox::getDeliveryFuture).toArray(CompletableFuture<?>[]::new));
+            isEnded = delivery.isDone();
+            reporter.accept(takeInlineFrames()
+                    .setStatistics(getStatistics())
+                    .setIsComplete(isEnded)
+                    .build());
+        }
+        delivery.thenRun(() -> {
+            if (markEnded()) {
+                reporter.accept(createReport().setIsComplete(true).build());
+            }
+            releaseResources();
+        });
+    }
+
+    private void failAttempt(Failure failure) {
+        if (markEnded()) {
+            reporter.accept(createReport().setFailure(failure).build());
+        }
+        releaseResources();
+    }
+
+    private synchronized boolean markEnded() {
+        boolean wasRunning = !isEnded;
+        isEnded = true;
+        return wasRunning;
+    }
+
+    private void releaseResources() {
+        QueryHandle startedHandle;
+        List<Outbox> openedOutboxes;
+        synchronized (this) {
+            startedHandle = handle;
+            openedOutboxes = List.copyOf(outboxes);
+        }
+        // Outputs go first: once they are aborted, nothing that the stopping fragments do can reach a receiver.
+        openedOutboxes.forEach(Outbox::abortOutput);
+        if (startedHandle != null && !startedHandle.getCompletionFuture().isDone()) {
+            startedHandle.cancelQuery(new NyalaException(SqlState.QUERY_CANCELED, "the query attempt has ended"));
+        }
+        host.exchange.endAttempt(attemptId);
+        endFuture.complete(null);
+    }
+
+    private void meterLoad(ExecutionStatistics statistics) {
+        long demandNanos = statistics.cpuNanos() + statistics.queuedNanos();
+        host.loadMeter.recordDemand(demandNanos - meteredNanos);
+        meteredNanos = demandNanos;
+    }
+
+    private NodeReport.Builder takeInlineFrames() {
+        NodeReport.Builder report = createReport().addAllFrames(inlineFrames);
+        inlineFrames.clear();
+        return report;
+    }
+
+    private NodeReport.Builder createReport() {
+        return NodeReport.newBuilder().setAttemptId(attemptId).setNodeIndex(nodeIndex);
+    }
+
+    private FragmentProfile createProfile(FragmentStatistics fragment) {
+        FragmentProfile.Builder profile = FragmentProfile.newBuilder()
+                .setFragmentId(fragment.fragmentId())
+                .setInstanceCount(fragment.instanceCount())
+                .setStartNanos(setupNanos + fragment.startNanos())
+                .setEndNanos(setupNanos + fragment.endNanos());
+        fragment.operators()
+                .forEach(operator -> profile.addOperatorsBuilder()
+                        .setRowCount(operator.outputRowCount())
+                        .setByteCount(operator.outputBytes())
+                        .setCpuNanos(operator.cpuNanos())
+                        .putAllCounters(operator.counters()));
+        return profile.build();
+    }
+}

@@ -1,0 +1,41 @@
+package io.nyala.coordinator.attempt;
+
+import io.nyala.coordinator.exchange.Endpoint;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.execution.write.WriteContext;
+import io.nyala.function.EvaluationContext;
+import io.nyala.metadata.FileIds;
+import io.nyala.plan.Fragment;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part of an attempt.
+ *
+ * @param nodeCounts the number of nodes that run each fragment of the plan, by fragment id
+ * @param writeId 0 unless the plan writes files
+ */
+record NodeAssignment(
+        long attemptId,
+        int nodeIndex,
+        int nodeCount,
+        EvaluationContext context,
+        int instancesPerNode,
+        long writeId,
+        boolean isProfiled,
+        List<Integer> nodeCounts,
+        List<FragmentWork> fragments,
+        Map<Integer, List<ScanSplit>> splitsByScanId) {
+    /** @param receivers empty for the root fragment */
+    record FragmentWork(Fragment fragment, List<Endpoint> receivers) {}
+
+    /** Gives each node an equal share of the write's file ids. */
+    @Nullable
+    WriteContext getWriteContext() {
+        int sequenceCount = FileIds.SEQUENCE_LIMIT / nodeCount;
+        return writeId == 0
+                ? null
+                : new WriteContext(writeId, nodeIndex * sequenceCount, (nodeIndex + 1) * sequenceCount);
+    }
+}

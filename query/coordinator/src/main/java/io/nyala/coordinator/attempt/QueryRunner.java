@@ -1,0 +1,100 @@
+package io.nyala.coordinator.attempt;
+
+import io.nyala.common.MonotonicClock;
+import io.nyala.coordinator.admission.AdmissionController;
+import io.nyala.coordinator.admission.HedgeBudget;
+import io.nyala.coordinator.admission.LoadMeter;
+import io.nyala.coordinator.exchange.ExchangeService;
+import io.nyala.coordinator.exchange.MessageTypes;
+import io.nyala.coordinator.history.TrackedQuery;
+import io.nyala.coordinator.proto.NodeReport;
+import io.nyala.coordinator.schedule.PeerLatencies;
+import io.nyala.coordinator.spool.SpoolDirectory;
+import io.nyala.health.MembershipService;
+import io.nyala.metadata.MetadataService;
+import io.nyala.rpc.RpcTransport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs planned statements on the cluster, and this worker's fragments of other coordinators' statements. */
+public final class QueryRunner {
+    /** The catalog keeps removed files for longer than this, so a pinned snapshot stays readable. */
+    public static final Duration MAX_QUERY_TIME = Duration.ofHours(1);
+
+    private static final int SPOOL_HEAP_DIVISOR = 16;
+
+    final RpcTransport transport;
+    final MembershipService membership;
+    final MetadataService metadata;
+    final FragmentHost host;
+    final SpoolDirectory spools;
+    final AdmissionController admission;
+    final HedgeBudget hedgeBudget = new HedgeBudget();
+    final PeerLatencies latencies = new PeerLatencies(MonotonicClock.SYSTEM);
+    final int processorCount = Runtime.getRuntime().availableProcessors();
+    private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
+
+    /** Registers its message handlers with transport, and the worker's load figure with membership. */
+    public QueryRunner(
+            RpcTransport transport,
+            MembershipService membership,
+            MetadataService metadata,
+            ExecutionEngine engine,
+            Path spoolDirectory) {
+        this.transport = transport;
+        this.membership = membership;
+        this.metadata = metadata;
+        this.host = new FragmentHost(
+                transport,
+                engine,
+                new ExchangeService(transport),
+                new LoadMeter(MonotonicClock.SYSTEM, processorCount));
+        this.spools = new SpoolDirectory(spoolDirectory, Runtime.getRuntime().maxMemory() / SPOOL_HEAP_DIVISOR);
+        this.admission =
+                new AdmissionController(processorCount, () -> LoadMeter.isClusterSaturated(membership.getView()));
+        transport.registerHandler(
+                MessageTypes.REPORT, message -> receiveReport(message.parsePayload(NodeReport.parser())));
+        membership.addListener(view -> attempts.values().forEach(attempt -> attempt.checkMembership(view)));
+        membership.setLoadSupplier(host::readLoad);
+    }
+
+    /** Blocks until one attempt has succeeded as a whole, or throws NyalaException. query receives the statistics. */
+    public QueryResult runQuery(QueryRequest request, TrackedQuery query) {
+        return new QuerySupervisor(this, request, query).runQuery();
+    }
+
+    /** Returns the number of attempts, of any coordinator, that have fragments on this worker. */
+    public int getHostedAttemptCount() {
+        return host.getAttemptCount();
+    }
+
+    public long getReceivedStartCount() {
+        return host.getReceivedStartCount();
+    }
+
+    public int getOpenStreamCount() {
+        return host.exchange.getOpenStreamCount();
+    }
+
+    public int getQueuedQueryCount() {
+        return admission.getQueuedCount();
+    }
+
+    void addAttempt(Attempt attempt) {
+        attempts.put(attempt.attemptId, attempt);
+    }
+
+    void removeAttempt(Attempt attempt) {
+        attempts.remove(attempt.attemptId);
+        attempt.releaseNodes();
+    }
+
+    private void receiveReport(NodeReport report) {
+        Attempt attempt = attempts.get(report.getAttemptId());
+        if (attempt != null) {
+            attempt.receiveReport(report);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.nyala.coordinator.attempt;
+
+import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
+import io.nyala.coordinator.exchange.Endpoint;
+import io.nyala.coordinator.proto.FileSpec;
+import io.nyala.coordinator.proto.FragmentSpec;
+import io.nyala.coordinator.proto.ScanSpec;
+import io.nyala.coordinator.proto.StartRequest;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.DataFile;
+import io.nyala.plan.PlanCodec;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.vector.ValueCodec;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Reads a start message. Nothing here consults this node's metadata, so a fragment sees only its query's snapshot. */
+final class StartDecoder {
+    private StartDecoder() {}
+
+    static NodeAssignment decodeStart(StartRequest start, String localName) {
+        List<FragmentWork> fragments = new ArrayList<>();
+        for (int fragmentId : start.getAssignedFragmentIdsList()) {
+            FragmentSpec spec = start.getFragments(fragmentId);
+            List<Endpoint> receivers = spec.getReceiversList().stream()
+                    .map(receiver -> new Endpoint(
+                            receiver.getName(),
+                            receiver.getIncarnation(),
+                            new NodeAddress(receiver.getHost(), receiver.getPort())))
+                    .toList();
+            fragments.add(new FragmentWork(PlanCodec.decodeFragment(spec.getPlan()), receivers));
+        }
+        Map<Integer, List<ScanSplit>> splits = new HashMap<>();
+        start.getScansList().forEach(scan -> splits.put(scan.getScanId(), decodeSplits(scan, localName)));
+        EvaluationContext context = new EvaluationContext(
+                ZoneId.of(start.getZoneId()),
+                start.getTransactionStartMicros(),
+                start.getStatementStartMicros(),
+                SessionFunctions.UNAVAILABLE);
+        return new NodeAssignment(
+                start.getAttemptId(),
+                start.getNodeIndex(),
+                start.getNodeCount(),
+                context,
+                start.getInstancesPerNode(),
+                start.getWriteId(),
+                start.getIsProfiled(),
+                start.getFragmentsList().stream()
+                        .map(FragmentSpec::getNodeCount)
+                        .toList(),
+                fragments,
+                splits);
+    }
+
+    static ScanSplit createSplit(DataFile file, ColumnMapping mapping, List<String> workerNames, String localName) {
+        return new ScanSplit(file, mapping, workerNames.contains(localName) ? List.of() : workerNames);
+    }
+
+    private static List<ScanSplit> decodeSplits(ScanSpec scan, String localName) {
+        Map<Integer, ColumnMapping> mappings = new HashMap<>();
+        scan.getMappingsMap()
+                .forEach((mappingId, spec) -> mappings.put(mappingId, new ColumnMapping(spec.getNamesByColumnIdMap())));
+        List<ScanSplit> splits = new ArrayList<>(scan.getFilesCount());
+        for (FileSpec spec : scan.getFilesList()) {
+            List<Object> partitionValues = new ArrayList<>(
+                    (List<?>) Objects.requireNonNull(ValueCodec.decodeValue(spec.getPartitionValues())));
+            DataFile file = new DataFile(
+                    spec.getFileId(),
+                    spec.getSizeBytes(),
+                    spec.getRowCount(),
+                    spec.getChecksum(),
+                    spec.getReplicaSetId(),
+                    spec.getColumnMappingId(),
+                    partitionValues);
+            splits.add(createSplit(
+                    file,
+                    Objects.requireNonNull(mappings.get(spec.getColumnMappingId())),
+                    spec.getWorkerNamesList(),
+                    localName));
+        }
+        return splits;
+    }
+}

@@ -1,0 +1,176 @@
+package io.nyala.coordinator.attempt;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
+import io.nyala.coordinator.exchange.Endpoint;
+import io.nyala.coordinator.proto.EndpointSpec;
+import io.nyala.coordinator.proto.FileSpec;
+import io.nyala.coordinator.proto.FragmentSpec;
+import io.nyala.coordinator.proto.MappingSpec;
+import io.nyala.coordinator.proto.ScanSpec;
+import io.nyala.coordinator.proto.StartRequest;
+import io.nyala.coordinator.schedule.Participant;
+import io.nyala.coordinator.schedule.Schedule;
+import io.nyala.coordinator.schedule.Schedule.ReplicatedFile;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.function.EvaluationContext;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.DataFile;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanCodec;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.ValueCodec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a schedule into each participant's assignment: an object for the coordinator, and a message for the others. */
+final class StartEncoder {
+    private final long attemptId;
+    private final long writeId;
+    private final QueryRequest request;
+    private final Schedule schedule;
+    private final List<Fragment> fragments;
+    private final Map<Integer, TableScan> scansById = new HashMap<>();
+    private final Map<List<Integer>, MappingSpec> mappingSpecs = new HashMap<>();
+    private byte @Nullable [] sharedPart;
+
+    StartEncoder(long attemptId, long writeId, QueryRequest request, Schedule schedule) {
+        this.attemptId = attemptId;
+        this.writeId = writeId;
+        this.request = request;
+        this.schedule = schedule;
+        this.fragments = request.query().plan().fragments();
+        for (Fragment fragment : fragments) {
+            PlanTraversal.findNodes(fragment.root(), TableScan.class)
+                    .forEach(scan -> scansById.put(scan.scanId(), scan));
+        }
+    }
+
+    NodeAssignment createLocalAssignment() {
+        Participant local = schedule.participants().getFirst();
+        Map<Integer, List<ScanSplit>> splits = new HashMap<>();
+        local.getFilesByScanId()
+                .forEach((scanId, files) -> splits.put(
+                        scanId,
+                        files.stream()
+                                .map(file -> new ScanSplit(file, getMapping(scanId, file), List.of()))
+                                .toList()));
+        schedule.replicatedFiles()
+                .forEach((scanId, files) -> splits.put(
+                        scanId,
+                        files.stream()
+                                .map(entry -> StartDecoder.createSplit(
+                                        entry.file(),
+                                        getMapping(scanId, entry.file()),
+                                        entry.workerNames(),
+                                        local.getWorker().name()))
+                                .toList()));
+        return new NodeAssignment(
+                attemptId,
+                0,
+                schedule.participants().size(),
+                request.context(),
+                request.options().instancesPerNode(),
+                writeId,
+                request.options().isProfiled(),
+                schedule.nodesByFragmentId().stream().map(List::size).toList(),
+                local.getFragmentIds().stream()
+                        .map(fragmentId ->
+                                new FragmentWork(fragments.get(fragmentId), schedule.getReceivers(fragmentId)))
+                        .toList(),
+                splits);
+    }
+
+    ByteBuf encodeStart(int nodeIndex) {
+        if (sharedPart == null) {
+            sharedPart = createSharedPart().toByteArray();
+        }
+        Participant participant = schedule.participants().get(nodeIndex);
+        StartRequest.Builder nodePart = StartRequest.newBuilder()
+                .setNodeIndex(nodeIndex)
+                .addAllAssignedFragmentIds(participant.getFragmentIds());
+        participant.getFilesByScanId().forEach((scanId, files) -> {
+            ScanSpec.Builder scan = nodePart.addScansBuilder().setScanId(scanId);
+            files.forEach(file -> addFile(scan, file, List.of()));
+        });
+        return Unpooled.wrappedBuffer(sharedPart, nodePart.build().toByteArray());
+    }
+
+    private StartRequest createSharedPart() {
+        EvaluationContext context = request.context();
+        StartRequest.Builder start = StartRequest.newBuilder()
+                .setAttemptId(attemptId)
+                .setZoneId(context.zone().getId())
+                .setTransactionStartMicros(context.transactionStartMicros())
+                .setStatementStartMicros(context.statementStartMicros())
+                .setInstancesPerNode(request.options().instancesPerNode())
+                .setWriteId(writeId)
+                .setIsProfiled(request.options().isProfiled())
+                .setNodeCount(schedule.participants().size());
+        for (Fragment fragment : fragments) {
+            List<Participant> nodes = schedule.nodesByFragmentId().get(fragment.id());
+            FragmentSpec.Builder spec =
+                    start.addFragmentsBuilder().setFragmentId(fragment.id()).setNodeCount(nodes.size());
+            if (!nodes.equals(schedule.participants().subList(0, 1))) {
+                spec.setPlan(PlanCodec.encodeFragment(fragment));
+                for (Endpoint receiver : schedule.getReceivers(fragment.id())) {
+                    spec.addReceivers(EndpointSpec.newBuilder()
+                            .setName(receiver.name())
+                            .setIncarnation(receiver.incarnation())
+                            .setHost(receiver.address().host())
+                            .setPort(receiver.address().port()));
+                }
+            }
+        }
+        schedule.replicatedFiles().forEach((scanId, files) -> {
+            ScanSpec.Builder scan = start.addScansBuilder().setScanId(scanId);
+            for (ReplicatedFile entry : files) {
+                addFile(scan, entry.file(), entry.workerNames());
+            }
+        });
+        return start.build();
+    }
+
+    private void addFile(ScanSpec.Builder scan, DataFile file, List<String> workerNames) {
+        scan.addFiles(FileSpec.newBuilder()
+                .setFileId(file.fileId())
+                .setSizeBytes(file.sizeBytes())
+                .setRowCount(file.rowCount())
+                .setChecksum(file.checksum())
+                .setReplicaSetId(file.replicaSetId())
+                .setColumnMappingId(file.columnMappingId())
+                .setPartitionValues(ValueCodec.encodeValue(file.partitionValues()))
+                .addAllWorkerNames(workerNames));
+        if (!scan.containsMappings(file.columnMappingId())) {
+            scan.putMappings(
+                    file.columnMappingId(),
+                    mappingSpecs.computeIfAbsent(
+                            List.of(scan.getScanId(), file.columnMappingId()),
+                            _ -> createMappingSpec(scan.getScanId(), file)));
+        }
+    }
+
+    /** Keeps only the columns that the scan reads. */
+    private MappingSpec createMappingSpec(int scanId, DataFile file) {
+        ColumnMapping mapping = getMapping(scanId, file);
+        MappingSpec.Builder spec = MappingSpec.newBuilder();
+        for (PlanNode.ScanColumn column :
+                Objects.requireNonNull(scansById.get(scanId)).columns()) {
+            String name = mapping.findName(column.tableColumnId());
+            if (name != null) {
+                spec.putNamesByColumnId(column.tableColumnId(), name);
+            }
+        }
+        return spec.build();
+    }
+
+    private ColumnMapping getMapping(int scanId, DataFile file) {
+        return request.query().scans().get(scanId).table().getColumnMapping(file.columnMappingId());
+    }
+}

@@ -1,0 +1,203 @@
+package io.nyala.coordinator.exchange;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.proto.Credit;
+import io.nyala.coordinator.proto.Frame;
+import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.InboundMessage;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.Payloads;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.vector.BatchCodec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the frames and credits of all attempts on this worker. */
+public final class ExchangeService {
+    /** How long rows wait for their start message, and how long a late message finds its attempt marked as ended. */
+    private static final Duration RETENTION = Duration.ofSeconds(30);
+
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
+    private static final long TOTAL_WINDOW_BYTES = 16 << 20;
+    private static final long MIN_WINDOW_BYTES = 128 << 10;
+    private static final long MAX_WINDOW_BYTES = 4 << 20;
+
+    private record StreamKey(long attemptId, int fragmentId, int receiverIndex) {}
+
+    private static final class AttemptInboxes {
+        final Map<Integer, Inbox> inboxes = new HashMap<>();
+        boolean isStarted;
+        boolean isEnded;
+        int idleSweepCount;
+    }
+
+    private final RpcTransport transport;
+    private final Map<Long, AttemptInboxes> attempts = new HashMap<>();
+    private final Map<StreamKey, RemoteStream> remoteStreams = new ConcurrentHashMap<>();
+
+    public ExchangeService(RpcTransport transport) {
+        this.transport = transport;
+        transport.registerHandler(
+                MessageTypes.FRAME, message -> receiveFrame(parseFrame(message), message.getConnection()));
+        transport.registerHandler(MessageTypes.CREDIT, message -> receiveCredit(message.parsePayload(Credit.parser())));
+        transport.getScheduler().scheduleRepeating(SWEEP_INTERVAL, this::expireAttempts);
+    }
+
+    /** Keeps the attempt's inboxes until endAttempt. Returns false if it has already ended on this node. */
+    public synchronized boolean startAttempt(long attemptId) {
+        AttemptInboxes attempt = getAttempt(attemptId);
+        attempt.isStarted = !attempt.isEnded;
+        return attempt.isStarted;
+    }
+
+    /** Discards the attempt's buffered rows, and refuses its later frames and its start. */
+    public void endAttempt(long attemptId) {
+        List<Inbox> inboxes;
+        synchronized (this) {
+            AttemptInboxes attempt = getAttempt(attemptId);
+            attempt.isEnded = true;
+            attempt.isStarted = false;
+            attempt.idleSweepCount = 0;
+            inboxes = List.copyOf(attempt.inboxes.values());
+            attempt.inboxes.clear();
+        }
+        inboxes.forEach(Inbox::abortInput);
+    }
+
+    public ExchangeSource openSource(long attemptId, int fragmentId, int senderCount) {
+        Inbox inbox = getInbox(attemptId, fragmentId);
+        inbox.setSenderCount(senderCount);
+        return inbox;
+    }
+
+    /** @param senderCount the number of nodes that run the fragment, which share each receiver's buffer */
+    public Outbox openOutbox(
+            long attemptId,
+            int fragmentId,
+            int senderIndex,
+            int senderCount,
+            List<Endpoint> receivers,
+            StreamListener listener) {
+        long windowBytes = Math.clamp(TOTAL_WINDOW_BYTES / senderCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        String localName = transport.getLocalIdentity().name();
+        List<OutboundStream> streams = new ArrayList<>();
+        for (Endpoint receiver : receivers) {
+            if (receiver.name().equals(localName)) {
+                streams.add(new LocalStream(getInbox(attemptId, fragmentId), senderIndex, windowBytes));
+            } else {
+                Frame.Builder frame = Frame.newBuilder()
+                        .setAttemptId(attemptId)
+                        .setFragmentId(fragmentId)
+                        .setSenderIndex(senderIndex)
+                        .setReceiverIndex(streams.size())
+                        .setWindowBytes(windowBytes);
+                streams.add(new RemoteStream(this, receiver, listener, frame));
+            }
+        }
+        return new Outbox(streams, listener);
+    }
+
+    /** @param connection the route for credit, or null for a frame that arrived in a report */
+    public void receiveFrame(Frame frame, @Nullable Connection connection) {
+        Inbox inbox = getInbox(frame.getAttemptId(), frame.getFragmentId());
+        Inbox.Sender sender = inbox.registerSender(frame.getSenderIndex(), () -> new RemoteSender(connection, frame));
+        if (sender == null) {
+            new RemoteSender(connection, frame).stopStream();
+            return;
+        }
+        for (ByteString bytes : frame.getBatchesList()) {
+            inbox.addBatch(frame.getSenderIndex(), sender, () -> BatchCodec.decodeBatch(bytes), bytes.size());
+        }
+        if (frame.getIsLast()) {
+            inbox.endStream(frame.getSenderIndex(), frame.getTotalBatchCount());
+            sender.stopStream();
+        }
+        inbox.signalReady();
+    }
+
+    /** Returns the number of inboxes and unacknowledged streams, which is 0 on an idle worker. */
+    public synchronized int getOpenStreamCount() {
+        return remoteStreams.size()
+                + attempts.values().stream()
+                        .mapToInt(attempt -> attempt.inboxes.size())
+                        .sum();
+    }
+
+    Connection getDataConnection(Endpoint receiver) {
+        return transport.getConnection(receiver.address(), receiver.incarnation(), Lane.DATA);
+    }
+
+    Registration routeCredits(long attemptId, int fragmentId, int receiverIndex, RemoteStream stream) {
+        StreamKey key = new StreamKey(attemptId, fragmentId, receiverIndex);
+        remoteStreams.put(key, stream);
+        return () -> remoteStreams.remove(key);
+    }
+
+    private void receiveCredit(Credit credit) {
+        RemoteStream stream = remoteStreams.get(
+                new StreamKey(credit.getAttemptId(), credit.getFragmentId(), credit.getReceiverIndex()));
+        if (stream == null) {
+            return;
+        }
+        if (credit.getIsStreamDone()) {
+            stream.stopStream();
+        } else {
+            stream.returnCredit(credit.getByteCount());
+        }
+    }
+
+    private synchronized Inbox getInbox(long attemptId, int fragmentId) {
+        AttemptInboxes attempt = getAttempt(attemptId);
+        if (attempt.isEnded) {
+            Inbox inbox = new Inbox();
+            inbox.abortInput();
+            return inbox;
+        }
+        return attempt.inboxes.computeIfAbsent(fragmentId, _ -> new Inbox());
+    }
+
+    private AttemptInboxes getAttempt(long attemptId) {
+        return attempts.computeIfAbsent(attemptId, _ -> new AttemptInboxes());
+    }
+
+    /** Counts sweeps instead of time, so that a pause of this process expires nothing. */
+    private void expireAttempts() {
+        List<Long> orphanIds = new ArrayList<>();
+        synchronized (this) {
+            attempts.entrySet().removeIf(entry -> {
+                AttemptInboxes attempt = entry.getValue();
+                boolean isExpired =
+                        !attempt.isStarted && ++attempt.idleSweepCount > RETENTION.dividedBy(SWEEP_INTERVAL);
+                if (isExpired && !attempt.isEnded) {
+                    attempt.isEnded = true;
+                    orphanIds.add(entry.getKey());
+                    return false;
+                }
+                return isExpired;
+            });
+        }
+        orphanIds.forEach(this::endAttempt);
+    }
+
+    /** Copies the payload once; the batches of the result refer to that copy. */
+    private static Frame parseFrame(InboundMessage message) {
+        CodedInputStream input = Payloads.copyBytes(message.getPayload()).newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return Frame.parseFrom(input);
+        } catch (IOException e) {
+            throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "malformed frame: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.nyala.coordinator.exchange;
+
+import com.google.protobuf.ByteString;
+import io.nyala.vector.Batch;
+import java.util.function.Supplier;
+
+/** Hands batches to an inbox of this process without encoding them. */
+final class LocalStream extends OutboundStream {
+    /** Batches share dictionaries and pages, so their retained bytes would overstate what the window holds. */
+    private static final int ESTIMATED_VALUE_BYTES = 12;
+
+    private final Inbox inbox;
+    private final int senderIndex;
+
+    LocalStream(Inbox inbox, int senderIndex, long windowBytes) {
+        super(windowBytes);
+        this.inbox = inbox;
+        this.senderIndex = senderIndex;
+        if (inbox.registerSender(senderIndex, () -> this) == null) {
+            stopStream();
+        }
+    }
+
+    @Override
+    void sendBatch(Batch batch, Supplier<ByteString> encodedBatch) {
+        long estimatedBytes = (long) batch.rowCount() * ESTIMATED_VALUE_BYTES * Math.max(1, batch.columns().length);
+        long byteCount = Math.max(estimatedBytes, batch.getRetainedBytes() / 8);
+        synchronized (this) {
+            totalBatchCount++;
+            consumeCredit(byteCount);
+        }
+        inbox.addBatch(senderIndex, this, () -> batch, byteCount);
+        inbox.signalReady();
+    }
+
+    @Override
+    void finishStream() {
+        long batchCount;
+        synchronized (this) {
+            batchCount = totalBatchCount;
+        }
+        inbox.endStream(senderIndex, batchCount);
+        inbox.signalReady();
+        stopStream();
+    }
+}

@@ -1,0 +1,92 @@
+package io.nyala.coordinator.exchange;
+
+import com.google.protobuf.ByteString;
+import io.nyala.execution.exchange.ExchangeSink;
+import io.nyala.vector.Batch;
+import io.nyala.vector.BatchCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The output of one fragment on this node: one stream per node of the consuming fragment. */
+public final class Outbox implements ExchangeSink {
+    private final List<OutboundStream> streams;
+    private final StreamListener listener;
+
+    Outbox(List<OutboundStream> streams, StreamListener listener) {
+        this.streams = streams;
+        this.listener = listener;
+    }
+
+    /** Completes when every receiver has the whole output or needs no more of it. */
+    public CompletableFuture<Void> getDeliveryFuture() {
+        return CompletableFuture.allOf(
+                streams.stream().map(stream -> stream.doneFuture).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Releases the streams without ending them, so no receiver takes the rows so far for the whole output. */
+    public void abortOutput() {
+        streams.forEach(OutboundStream::stopStream);
+    }
+
+    @Override
+    public int getReceiverCount() {
+        return streams.size();
+    }
+
+    @Override
+    public void sendBatch(int receiverIndex, Batch batch) {
+        sendToStreams(List.of(streams.get(receiverIndex)), batch);
+    }
+
+    @Override
+    public void broadcastBatch(Batch batch) {
+        sendToStreams(streams, batch);
+    }
+
+    @Override
+    public CompletableFuture<Void> getWritableFuture() {
+        List<CompletableFuture<Void>> blockedFutures = new ArrayList<>(0);
+        for (OutboundStream stream : streams) {
+            CompletableFuture<Void> future = stream.getWritableFuture();
+            if (!future.isDone()) {
+                blockedFutures.add(future);
+            }
+        }
+        return CompletableFuture.allOf(blockedFutures.toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        for (OutboundStream stream : streams) {
+            if (!stream.doneFuture.isDone()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void finishOutput() {
+        for (OutboundStream stream : streams) {
+            if (!stream.doneFuture.isDone()) {
+                stream.finishStream();
+            }
+        }
+        listener.finishFragmentOutput();
+    }
+
+    private static void sendToStreams(List<OutboundStream> receivers, Batch batch) {
+        ByteString[] encodedBatch = new ByteString[1];
+        Supplier<ByteString> encoder = () -> {
+            if (encodedBatch[0] == null) {
+                encodedBatch[0] = BatchCodec.encodeBatch(batch);
+            }
+            return encodedBatch[0];
+        };
+        for (OutboundStream stream : receivers) {
+            stream.sendBatch(batch, encoder);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.nyala.coordinator.exchange;
+
+import io.nyala.coordinator.proto.Credit;
+import io.nyala.coordinator.proto.Frame;
+import io.nyala.rpc.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** Returns credit to a sender on another node, half a window at a time. */
+final class RemoteSender implements Inbox.Sender {
+    private final @Nullable Connection connection;
+    private final Credit route;
+    private final long thresholdBytes;
+    private long consumedBytes;
+    private boolean isDone;
+
+    /** @param connection null for a stream that arrived whole in a report, and so needs no credit */
+    RemoteSender(@Nullable Connection connection, Frame frame) {
+        this.connection = connection;
+        this.route = Credit.newBuilder()
+                .setAttemptId(frame.getAttemptId())
+                .setFragmentId(frame.getFragmentId())
+                .setReceiverIndex(frame.getReceiverIndex())
+                .build();
+        this.thresholdBytes = frame.getWindowBytes() / 2;
+    }
+
+    @Override
+    public synchronized void returnCredit(long byteCount) {
+        consumedBytes += byteCount;
+        if (consumedBytes >= thresholdBytes) {
+            sendCredit(route.toBuilder().setByteCount(consumedBytes));
+            consumedBytes = 0;
+        }
+    }
+
+    @Override
+    public synchronized void stopStream() {
+        sendCredit(route.toBuilder().setIsStreamDone(true));
+        isDone = true;
+    }
+
+    private void sendCredit(Credit.Builder credit) {
+        if (connection != null && !isDone) {
+            connection.send(MessageTypes.CREDIT, credit.build());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.nyala.coordinator.exchange;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.proto.Frame;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Registration;
+import io.nyala.vector.Batch;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs encoded batches into frames for another node. It watches its connection from the first frame until the
+ * receiver acknowledges the last, so a lost frame always surfaces as a link failure.
+ */
+final class RemoteStream extends OutboundStream {
+    private static final int FRAME_BYTES = 64 << 10;
+
+    private final ExchangeService service;
+    private final Endpoint receiver;
+    private final StreamListener listener;
+    private final Frame.Builder frame;
+    private long bufferedBytes;
+    private @Nullable Connection connection;
+
+    RemoteStream(ExchangeService service, Endpoint receiver, StreamListener listener, Frame.Builder frame) {
+        super(frame.getWindowBytes());
+        this.service = service;
+        this.receiver = receiver;
+        this.listener = listener;
+        this.frame = frame;
+    }
+
+    @Override
+    void sendBatch(Batch batch, Supplier<ByteString> encodedBatch) {
+        if (doneFuture.isDone()) {
+            return;
+        }
+        ByteString bytes = encodedBatch.get();
+        if (bytes.size() > Connection.MAX_PAYLOAD_BYTES - 2 * FRAME_BYTES) {
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "%d rows of an intermediate result take %d bytes, more than one message can hold"
+                            .formatted(batch.rowCount(), bytes.size()));
+        }
+        synchronized (this) {
+            frame.addBatches(bytes);
+            totalBatchCount++;
+            bufferedBytes += bytes.size();
+            if (bufferedBytes >= FRAME_BYTES) {
+                sendFrame();
+            }
+        }
+    }
+
+    @Override
+    void finishStream() {
+        Frame wholeStream;
+        synchronized (this) {
+            if (doneFuture.isDone()) {
+                return;
+            }
+            frame.setIsLast(true).setTotalBatchCount(totalBatchCount);
+            if (connection != null || !listener.isCoordinator(receiver)) {
+                sendFrame();
+                return;
+            }
+            wholeStream = frame.build();
+        }
+        listener.addInlineFrame(wholeStream);
+        stopStream();
+    }
+
+    private void sendFrame() {
+        if (connection == null) {
+            connection = openConnection();
+        }
+        consumeCredit(bufferedBytes);
+        connection.send(MessageTypes.FRAME, frame.build());
+        frame.clearBatches();
+        bufferedBytes = 0;
+    }
+
+    private Connection openConnection() {
+        Connection opened = service.getDataConnection(receiver);
+        Registration route =
+                service.routeCredits(frame.getAttemptId(), frame.getFragmentId(), frame.getReceiverIndex(), this);
+        Registration watch = opened.watch();
+        // The listener may run at once, while this stream is locked.
+        Registration closeListener = opened.addCloseListener(cause -> Thread.startVirtualThread(() -> {
+            if (!doneFuture.isDone()) {
+                listener.failLink(receiver, cause);
+            }
+        }));
+        doneFuture.thenRun(() -> List.of(route, watch, closeListener).forEach(Registration::close));
+        return opened;
+    }
+}

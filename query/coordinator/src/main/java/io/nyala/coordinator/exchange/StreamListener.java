@@ -1,0 +1,17 @@
+package io.nyala.coordinator.exchange;
+
+import io.nyala.common.NyalaException;
+import io.nyala.coordinator.proto.Frame;
+
+/** What the outbound streams of an attempt need from their owner on this node. */
+public interface StreamListener {
+    boolean isCoordinator(Endpoint receiver);
+
+    /** Takes a whole small stream to the coordinator, to send with a report on the control connection. */
+    void addInlineFrame(Frame frame);
+
+    /** Follows the last frame of every stream of one fragment. */
+    void finishFragmentOutput();
+
+    void failLink(Endpoint receiver, NyalaException cause);
+}

@@ -1,0 +1,162 @@
+package io.nyala.coordinator.history;
+
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.exchange.MessageTypes;
+import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.coordinator.proto.QueryList;
+import io.nyala.coordinator.proto.QuerySelector;
+import io.nyala.health.MembershipService;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.RpcTransport;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The running and recent statements of this coordinator, and access to those of the others. */
+public final class QueryHistory {
+    public static final int RECENT_QUERY_COUNT = 500;
+    public static final int MAX_TEXT_LENGTH = 2000;
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
+
+    private final RpcTransport transport;
+    private final MembershipService membership;
+    private final Map<String, TrackedQuery> runningQueries = new LinkedHashMap<>();
+    private final Deque<QueryInfo> recentQueries = new ArrayDeque<>();
+    private final AtomicLong lastSequence = new AtomicLong(System.currentTimeMillis() * 1000);
+    private volatile Consumer<QueryInfo> completionListener = _ -> {};
+
+    public QueryHistory(RpcTransport transport, MembershipService membership) {
+        this.transport = transport;
+        this.membership = membership;
+        transport.registerHandler(
+                MessageTypes.LIST_QUERIES,
+                message -> message.respond(listLocalQueries(message.parsePayload(QuerySelector.parser()))));
+        transport.registerHandler(
+                MessageTypes.CANCEL_QUERY,
+                message -> message.respond(cancelLocalQuery(message.parsePayload(QuerySelector.parser()))));
+    }
+
+    /** @param text the statement, with any secret already removed */
+    public TrackedQuery startQuery(String userName, String text) {
+        String workerName = transport.getLocalIdentity().name();
+        String queryId = workerName + ":" + Long.toString(lastSequence.incrementAndGet(), Character.MAX_RADIX);
+        TrackedQuery query = new TrackedQuery(
+                this,
+                QueryInfo.newBuilder()
+                        .setQueryId(queryId)
+                        .setCoordinatorName(workerName)
+                        .setUserName(userName)
+                        .setText(truncateText(text))
+                        .setState("running")
+                        .setStartMicros(System.currentTimeMillis() * 1000));
+        synchronized (this) {
+            runningQueries.put(queryId, query);
+        }
+        return query;
+    }
+
+    /** Sets the one listener that receives each statement as it ends. */
+    public void setCompletionListener(Consumer<QueryInfo> listener) {
+        completionListener = listener;
+    }
+
+    public synchronized int getRunningQueryCount() {
+        return runningQueries.size();
+    }
+
+    /** Blocks, and returns the queries of the workers that answer within 2 s. userName is null for all users. */
+    public List<QueryInfo> listClusterQueries(@Nullable String userName) {
+        QuerySelector selector = createSelector("", userName);
+        return askWorkers(MessageTypes.LIST_QUERIES, selector, _ -> true, () -> listLocalQueries(selector));
+    }
+
+    /** Blocks, and returns whether the query was running. A userName other than null must be the query's. */
+    public boolean cancelClusterQuery(String queryId, @Nullable String userName) {
+        QuerySelector selector = createSelector(queryId, userName);
+        return !askWorkers(
+                        MessageTypes.CANCEL_QUERY,
+                        selector,
+                        name -> queryId.startsWith(name + ":"),
+                        () -> cancelLocalQuery(selector))
+                .isEmpty();
+    }
+
+    void retireQuery(QueryInfo info) {
+        synchronized (this) {
+            if (runningQueries.remove(info.getQueryId()) == null) {
+                return;
+            }
+            recentQueries.addLast(info);
+            if (recentQueries.size() > RECENT_QUERY_COUNT) {
+                recentQueries.removeFirst();
+            }
+        }
+        completionListener.accept(info);
+    }
+
+    static String truncateText(String text) {
+        return text.length() <= MAX_TEXT_LENGTH
+                ? text
+                : text.substring(0, text.offsetByCodePoints(MAX_TEXT_LENGTH, -1)) + "...";
+    }
+
+    private List<QueryInfo> askWorkers(
+            int messageType, QuerySelector selector, Predicate<String> isAsked, Supplier<QueryList> localAnswer) {
+        String localName = transport.getLocalIdentity().name();
+        List<CompletableFuture<QueryList>> answers = membership.getView().getWorkers().stream()
+                .filter(worker -> worker.state() == io.nyala.health.WorkerState.ALIVE && isAsked.test(worker.name()))
+                .map(worker -> worker.name().equals(localName)
+                        ? CompletableFuture.completedFuture(localAnswer.get())
+                        : worker.getConnection(transport, Lane.BULK)
+                                .request(messageType, selector, QueryList.parser(), PEER_TIMEOUT)
+                                .exceptionally(_ -> QueryList.getDefaultInstance()))
+                .toList();
+        return answers.stream()
+                .flatMap(answer -> Futures.awaitResult(answer).getQueriesList().stream())
+                .toList();
+    }
+
+    private synchronized QueryList listLocalQueries(QuerySelector selector) {
+        Stream<QueryInfo> queries =
+                Stream.concat(runningQueries.values().stream().map(TrackedQuery::getInfo), recentQueries.stream());
+        return QueryList.newBuilder()
+                .addAllQueries(queries.filter(info -> isVisible(info, selector)).toList())
+                .build();
+    }
+
+    private QueryList cancelLocalQuery(QuerySelector selector) {
+        TrackedQuery query;
+        synchronized (this) {
+            query = runningQueries.get(selector.getQueryId());
+        }
+        if (query == null || !isVisible(query.getInfo(), selector)) {
+            return QueryList.getDefaultInstance();
+        }
+        query.cancelQuery(new NyalaException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+        return QueryList.newBuilder().addQueries(query.getInfo()).build();
+    }
+
+    private static boolean isVisible(QueryInfo info, QuerySelector selector) {
+        return selector.getUserName().isEmpty() || selector.getUserName().equals(info.getUserName());
+    }
+
+    private static QuerySelector createSelector(String queryId, @Nullable String userName) {
+        return QuerySelector.newBuilder()
+                .setQueryId(queryId)
+                .setUserName(Objects.requireNonNullElse(userName, ""))
+                .build();
+    }
+}

@@ -1,0 +1,69 @@
+package io.nyala.coordinator.history;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.proto.QueryInfo;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One statement's row of system.queries, and its cancellation signal. Thread-safe. */
+public final class TrackedQuery {
+    private final QueryHistory history;
+    private final QueryInfo.Builder info;
+    private final String queryId;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<NyalaException> cancellationFuture = new CompletableFuture<>();
+
+    TrackedQuery(QueryHistory history, QueryInfo.Builder info) {
+        this.history = history;
+        this.info = info;
+        this.queryId = info.getQueryId();
+    }
+
+    public String getQueryId() {
+        return queryId;
+    }
+
+    public long getElapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    public synchronized void updateInfo(Consumer<QueryInfo.Builder> update) {
+        update.accept(info);
+    }
+
+    public synchronized QueryInfo getInfo() {
+        return info.setElapsedNanos(getElapsedNanos()).build();
+    }
+
+    /** Makes the statement fail with cause at its next check. The first cause wins. */
+    public void cancelQuery(NyalaException cause) {
+        cancellationFuture.complete(cause);
+    }
+
+    /** Completes with the cause of cancellation, and never if there is none. */
+    public CompletableFuture<NyalaException> getCancellationFuture() {
+        return cancellationFuture;
+    }
+
+    public void checkCancellation() {
+        if (cancellationFuture.isDone()) {
+            throw cancellationFuture.join();
+        }
+    }
+
+    /** Moves the statement to the recent queries. error is null if it succeeded. */
+    public void finishQuery(@Nullable NyalaException error) {
+        updateInfo(row -> {
+            if (error == null) {
+                row.setState("finished");
+            } else {
+                row.setState(error.getSqlState() == SqlState.QUERY_CANCELED ? "canceled" : "failed")
+                        .setSqlState(error.getSqlState().getCode())
+                        .setErrorMessage(QueryHistory.truncateText(error.getMessage()));
+            }
+        });
+        history.retireQuery(getInfo());
+    }
+}

@@ -1,0 +1,41 @@
+package io.nyala.coordinator.schedule;
+
+import io.nyala.health.WorkerInfo;
+import io.nyala.rpc.NodeIdentity;
+import java.util.HashSet;
+import java.util.Set;
+
+/** What the earlier attempts of a query have shown to be faulty or slow. Confined to the query's thread. */
+public final class Exclusions {
+    private record Replica(String workerName, long fileId) {}
+
+    private final Set<NodeIdentity> failedNodes = new HashSet<>();
+    private final Set<String> avoidedNames = new HashSet<>();
+    private final Set<Replica> failedReplicas = new HashSet<>();
+
+    /** No later attempt uses this incarnation. */
+    public void excludeNode(NodeIdentity node) {
+        failedNodes.add(node);
+    }
+
+    /** A later attempt uses this worker only for files that no other usable worker has. */
+    public void avoidWorker(String workerName) {
+        avoidedNames.add(workerName);
+    }
+
+    public void excludeReplica(String workerName, long fileId) {
+        failedReplicas.add(new Replica(workerName, fileId));
+    }
+
+    boolean isExcluded(WorkerInfo worker) {
+        return !failedNodes.isEmpty() && failedNodes.contains(new NodeIdentity(worker.name(), worker.incarnation()));
+    }
+
+    boolean isAvoided(String workerName) {
+        return avoidedNames.contains(workerName);
+    }
+
+    boolean isReplicaExcluded(String workerName, long fileId) {
+        return !failedReplicas.isEmpty() && failedReplicas.contains(new Replica(workerName, fileId));
+    }
+}

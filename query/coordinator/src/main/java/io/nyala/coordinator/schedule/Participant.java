@@ -1,0 +1,44 @@
+package io.nyala.coordinator.schedule;
+
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.DataFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A worker's share of an attempt. The scheduler fills it in; afterwards it is read only. */
+public final class Participant {
+    final WorkerInfo worker;
+    final List<Integer> fragmentIds = new ArrayList<>(2);
+    final Map<Integer, List<DataFile>> filesByScanId = new HashMap<>(4);
+    /** The estimated scan time, at the speed of an idle worker. */
+    double workNanos;
+    /** How many times longer than on an idle worker the work is expected to take. */
+    double slowdown;
+    /** The cost of adding this worker to the attempt; 0 once it is added. */
+    double openingNanos;
+
+    boolean isUsed;
+
+    Participant(WorkerInfo worker) {
+        this.worker = worker;
+    }
+
+    public WorkerInfo getWorker() {
+        return worker;
+    }
+
+    public List<Integer> getFragmentIds() {
+        return fragmentIds;
+    }
+
+    /** Returns the files that this worker reads for each scan that is not replicated. */
+    public Map<Integer, List<DataFile>> getFilesByScanId() {
+        return filesByScanId;
+    }
+
+    public double getWorkNanos() {
+        return workNanos;
+    }
+}

@@ -1,0 +1,141 @@
+package io.nyala.coordinator.schedule;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.DataFile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Assigns each file to the replica that would finish it first. Adding a worker has a fixed cost, so a small query stays
+ * on few workers, and a large one is balanced over all of them.
+ */
+final class ReplicaChooser {
+    /** The load figure of a worker that has as many running queries as processors. */
+    static final double SATURATED_LOAD = 10;
+
+    private static final double SLOW_PENALTY = 1e3;
+    private static final double SUSPECT_PENALTY = 1e6;
+    private static final double AVOIDED_PENALTY = 1e9;
+    private static final double JITTER = 0.2;
+
+    private final SchedulingInput input;
+    private final Map<String, Participant> candidatesByName = new HashMap<>();
+    private final Map<Integer, List<Participant>> candidatesByReplicaSetId = new HashMap<>();
+    private final List<Participant> participants = new ArrayList<>();
+
+    ReplicaChooser(SchedulingInput input) {
+        this.input = input;
+        useWorker(getCandidate(input.localWorker()));
+    }
+
+    /** Returns the coordinator, then the other workers in order of first use. */
+    List<Participant> getParticipants() {
+        return participants;
+    }
+
+    Participant chooseReplica(String tableName, DataFile file, double workNanos) {
+        Participant best = null;
+        double bestCost = Double.POSITIVE_INFINITY;
+        for (Participant candidate : getReplicaCandidates(file)) {
+            double cost = (candidate.workNanos + workNanos + candidate.openingNanos) * candidate.slowdown;
+            if (cost < bestCost && !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId())) {
+                best = candidate;
+                bestCost = cost;
+            }
+        }
+        if (best == null) {
+            throw createUnavailableError(tableName, file);
+        }
+        useWorker(best);
+        best.workNanos += workNanos;
+        return best;
+    }
+
+    /** Returns the workers that may supply a copy of file, best first. */
+    List<String> rankReplicas(String tableName, DataFile file) {
+        List<String> names = getReplicaCandidates(file).stream()
+                .filter(candidate -> !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId()))
+                .sorted(Comparator.comparingDouble(candidate -> candidate.slowdown))
+                .map(candidate -> candidate.worker.name())
+                .toList();
+        if (names.isEmpty()) {
+            throw createUnavailableError(tableName, file);
+        }
+        return names;
+    }
+
+    /** Returns up to nodeCount healthy workers, preferring idle ones and those that the attempt already uses. */
+    List<Participant> chooseWorkers(int nodeCount) {
+        List<Participant> chosen = input.view().getAvailableWorkers().stream()
+                .filter(worker -> !input.exclusions().isExcluded(worker))
+                .map(this::getCandidate)
+                .filter(candidate -> candidate.slowdown < SLOW_PENALTY)
+                .sorted(Comparator.comparingDouble(candidate -> candidate.slowdown * (candidate.isUsed ? 1 : 2)))
+                .limit(nodeCount)
+                .toList();
+        chosen.forEach(this::useWorker);
+        return chosen.isEmpty() ? List.of(participants.getFirst()) : chosen;
+    }
+
+    private List<Participant> getReplicaCandidates(DataFile file) {
+        return candidatesByReplicaSetId.computeIfAbsent(file.replicaSetId(), replicaSetId -> {
+            List<Participant> candidates = new ArrayList<>(3);
+            for (String workerName : input.replicaSets().apply(replicaSetId)) {
+                WorkerInfo worker = input.view().findWorker(workerName);
+                if (worker != null
+                        && worker.state() != WorkerState.DEAD
+                        && !input.exclusions().isExcluded(worker)) {
+                    candidates.add(getCandidate(worker));
+                }
+            }
+            return candidates;
+        });
+    }
+
+    private Participant getCandidate(WorkerInfo worker) {
+        return candidatesByName.computeIfAbsent(worker.name(), name -> {
+            Participant candidate = new Participant(worker);
+            candidate.openingNanos =
+                    input.nodeOpeningNanos() + input.latencies().getLatencyNanos(name);
+            // Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike.
+            candidate.slowdown = (1 + worker.load() / SATURATED_LOAD)
+                    * (1 + JITTER * input.random().nextDouble())
+                    * getPenalty(worker);
+            return candidate;
+        });
+    }
+
+    private double getPenalty(WorkerInfo worker) {
+        if (input.exclusions().isAvoided(worker.name())) {
+            return AVOIDED_PENALTY;
+        }
+        if (worker.state() == WorkerState.SUSPECT) {
+            return SUSPECT_PENALTY;
+        }
+        return worker.slow() || worker.draining() ? SLOW_PENALTY : 1;
+    }
+
+    private void useWorker(Participant candidate) {
+        if (!candidate.isUsed) {
+            candidate.isUsed = true;
+            candidate.openingNanos = 0;
+            participants.add(candidate);
+        }
+    }
+
+    private NyalaException createUnavailableError(String tableName, DataFile file) {
+        return new NyalaException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "no usable replica of data file %016x.parquet of table %s: it is stored on %s"
+                        .formatted(
+                                file.fileId(),
+                                tableName,
+                                String.join(", ", input.replicaSets().apply(file.replicaSetId()))));
+    }
+}

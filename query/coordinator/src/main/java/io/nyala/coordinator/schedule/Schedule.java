@@ -1,0 +1,41 @@
+package io.nyala.coordinator.schedule;
+
+import io.nyala.coordinator.exchange.Endpoint;
+import io.nyala.metadata.DataFile;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Where each fragment of one attempt runs.
+ *
+ * @param participants the coordinator, then every other worker with a fragment
+ * @param nodesByFragmentId the workers of each fragment; their order assigns hash partitions
+ * @param consumerIds for each fragment but the root, the fragment that reads its output
+ * @param replicatedFiles for each replicated scan, its files with the workers that may supply them
+ */
+public record Schedule(
+        List<Participant> participants,
+        List<List<Participant>> nodesByFragmentId,
+        Map<Integer, Integer> consumerIds,
+        Map<Integer, List<ReplicatedFile>> replicatedFiles) {
+    public record ReplicatedFile(DataFile file, List<String> workerNames) {}
+
+    /** Returns the receivers of a fragment's output; none for the root. */
+    public List<Endpoint> getReceivers(int fragmentId) {
+        Integer consumerId = consumerIds.get(fragmentId);
+        return consumerId == null
+                ? List.of()
+                : nodesByFragmentId.get(consumerId).stream()
+                        .map(node -> Endpoint.of(node.worker))
+                        .toList();
+    }
+
+    /** Whether the attempt sends a fragment to workerName, or may fetch a file from it. */
+    public boolean dependsOnWorker(String workerName) {
+        return participants.stream()
+                        .anyMatch(participant -> participant.worker.name().equals(workerName))
+                || replicatedFiles.values().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(file -> file.workerNames().getFirst().equals(workerName));
+    }
+}

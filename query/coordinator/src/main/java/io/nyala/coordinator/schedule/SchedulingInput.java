@@ -1,0 +1,24 @@
+package io.nyala.coordinator.schedule;
+
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything but the plan that decides where an attempt runs.
+ *
+ * @param replicaSets the worker names of a replica set id, in the query's snapshot
+ * @param processorCount the processors of a worker; workers are assumed to be alike
+ * @param nodeOpeningNanos the scan time that a worker must save to be worth a start message
+ */
+public record SchedulingInput(
+        MembershipView view,
+        WorkerInfo localWorker,
+        IntFunction<List<String>> replicaSets,
+        Exclusions exclusions,
+        PeerLatencies latencies,
+        int processorCount,
+        long nodeOpeningNanos,
+        RandomGenerator random) {}
