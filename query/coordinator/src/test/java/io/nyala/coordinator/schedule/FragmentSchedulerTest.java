@@ -1,0 +1,148 @@
+package io.nyala.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.DataFile;
+import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode.RemoteSource;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.NodeIdentity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class FragmentSchedulerTest {
+    private static final int WORKER_COUNT = 250;
+
+    private final List<WorkerInfo> workers = IntStream.range(0, WORKER_COUNT)
+            .mapToObj(index ->
+                    WorkerInfo.createAlive("worker-" + index, 1, new NodeAddress("localhost", 1 + index), "rack"))
+            .collect(Collectors.toCollection(ArrayList::new));
+    private final Exclusions exclusions = new Exclusions();
+
+    @Test
+    void aQueryOverLocalFilesUsesNoOtherWorker() {
+        assertThat(getNames(createSchedule(createFiles(5, 5000, 1), 0).participants()))
+                .containsExactly("worker-0");
+    }
+
+    @Test
+    void aSmallQueryStaysOnOneRemoteWorker() {
+        List<DataFile> files = LongStream.range(0, 8)
+                .mapToObj(fileId -> new DataFile(fileId, 1, 1000, 0, 40, 0, List.of()))
+                .toList();
+
+        assertThat(createSchedule(files, 0).nodesByFragmentId().get(2)).hasSize(1);
+    }
+
+    @Test
+    void aLargeQueryIsBalancedAndReadsEachFileOnce() {
+        List<DataFile> files = createFiles(25_000, 100_000, WORKER_COUNT);
+
+        List<Participant> nodes = createSchedule(files, 0).nodesByFragmentId().get(2);
+
+        assertThat(nodes)
+                .hasSize(WORKER_COUNT)
+                .allSatisfy(node ->
+                        assertThat(node.getFilesByScanId().get(0).size()).isBetween(75, 125));
+        assertThat(nodes.stream()
+                        .flatMap(node -> node.getFilesByScanId().get(0).stream())
+                        .collect(Collectors.toSet()))
+                .hasSize(files.size());
+    }
+
+    @Test
+    void deadSlowAndExcludedWorkersGetNothing() {
+        setWorker(10, WorkerState.DEAD, false);
+        setWorker(20, WorkerState.ALIVE, true);
+        exclusions.excludeNode(new NodeIdentity("worker-30", 1));
+        exclusions.avoidWorker("worker-40");
+
+        List<String> names = getNames(createSchedule(createFiles(25_000, 100_000, WORKER_COUNT), 1L << 40)
+                .participants());
+
+        assertThat(names).hasSize(WORKER_COUNT - 4).doesNotContain("worker-10", "worker-20", "worker-30", "worker-40");
+    }
+
+    @Test
+    void aFileWithoutAUsableReplicaIsAnError() {
+        setWorker(1, WorkerState.DEAD, false);
+        exclusions.excludeReplica("worker-0", 0);
+        exclusions.excludeReplica("worker-2", 0);
+
+        assertThatThrownBy(() -> createSchedule(createFiles(1, 10, 1), 0))
+                .hasMessageContaining("no usable replica of data file 0000000000000000.parquet of table readings");
+    }
+
+    @Test
+    void theWidthOfAShuffleFollowsItsSize() {
+        List<DataFile> files = createFiles(1000, 100_000, WORKER_COUNT);
+
+        assertThat(createSchedule(files, 1000).nodesByFragmentId().get(1)).hasSize(1);
+        assertThat(createSchedule(files, 20L << 20).nodesByFragmentId().get(1).size())
+                .isBetween(2, 20);
+        assertThat(createSchedule(files, 1L << 40).nodesByFragmentId().get(1)).hasSize(WORKER_COUNT);
+    }
+
+    private Schedule createSchedule(List<DataFile> files, long shuffleBytes) {
+        TableScan scan = new TableScan(0, 1, "readings", List.of(), Literal.TRUE, List.of(), false);
+        DistributedPlan plan = new DistributedPlan(List.of(
+                new Fragment(
+                        0,
+                        new RemoteSource(1, List.of()),
+                        Fragment.Placement.COORDINATOR,
+                        Fragment.Output.RESULT,
+                        List.of(),
+                        0,
+                        0),
+                new Fragment(
+                        1,
+                        new RemoteSource(2, List.of()),
+                        Fragment.Placement.HASH,
+                        Fragment.Output.BROADCAST,
+                        List.of(),
+                        shuffleBytes,
+                        1),
+                new Fragment(2, scan, Fragment.Placement.SOURCE, Fragment.Output.HASH, List.of(), 0, 0)));
+        SchedulingInput input = new SchedulingInput(
+                new MembershipView(workers),
+                workers.getFirst(),
+                replicaSetId -> IntStream.range(0, 3)
+                        .mapToObj(offset -> "worker-" + (replicaSetId + offset) % WORKER_COUNT)
+                        .toList(),
+                exclusions,
+                new PeerLatencies(() -> 0),
+                1,
+                4_000_000,
+                new SplittableRandom(1));
+        return FragmentScheduler.createSchedule(plan, _ -> files, input);
+    }
+
+    private void setWorker(int index, WorkerState state, boolean isSlow) {
+        WorkerInfo worker = workers.get(index);
+        workers.set(index, new WorkerInfo(worker.name(), 1, worker.address(), worker.rack(), state, 0, isSlow, false));
+    }
+
+    private static List<DataFile> createFiles(int fileCount, long rowCount, int replicaSetCount) {
+        return IntStream.range(0, fileCount)
+                .mapToObj(index -> new DataFile(index, 1, rowCount, 0, index % replicaSetCount, 0, List.of()))
+                .toList();
+    }
+
+    private static List<String> getNames(List<Participant> participants) {
+        return participants.stream()
+                .map(participant -> participant.getWorker().name())
+                .toList();
+    }
+}
