@@ -40,7 +40,7 @@ public final class AdmissionController {
     }
 
     public synchronized void releaseSlot(CompletableFuture<Void> slot) {
-        if (!waiters.remove(slot)) {
+        if (!waiters.removeIf(waiter -> waiter == slot)) {
             runningCount--;
         }
         admitWaiters();

@@ -7,6 +7,7 @@ import io.nyala.coordinator.proto.AttemptReference;
 import io.nyala.coordinator.proto.NodeReport;
 import io.nyala.coordinator.proto.NodeStatistics;
 import io.nyala.coordinator.proto.StartRequest;
+import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.InboundMessage;

@@ -13,6 +13,7 @@ import io.nyala.coordinator.proto.NodeReport;
 import io.nyala.coordinator.proto.NodeStatistics;
 import io.nyala.execution.ExecutionStatistics;
 import io.nyala.execution.ExecutionStatistics.FragmentStatistics;
+import io.nyala.execution.FragmentAssignment;
 import io.nyala.execution.QueryHandle;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.exchange.ExchangeSource;

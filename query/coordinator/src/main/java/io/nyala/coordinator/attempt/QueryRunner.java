@@ -10,6 +10,7 @@ import io.nyala.coordinator.history.TrackedQuery;
 import io.nyala.coordinator.proto.NodeReport;
 import io.nyala.coordinator.schedule.PeerLatencies;
 import io.nyala.coordinator.spool.SpoolDirectory;
+import io.nyala.execution.ExecutionEngine;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataService;
 import io.nyala.rpc.RpcTransport;
