@@ -4,17 +4,28 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.storage.local.OpenFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** A worker's access to data files. Thread-safe. Methods that return a future do not block. */
 public interface FileStore {
     /** Returns where this worker keeps its replica of the file, whether or not it has one. */
     Path getLocalPath(long fileId);
 
-    /** Completes once this worker has a replica of file, or a copy from one of workerNames in its bounded cache. */
-    CompletableFuture<?> fetchFile(DataFile file, List<String> workerNames);
+    /**
+     * Opens this worker's replica. Opening it and reading from it throw ReplicaFailureException, and start a repair,
+     * if the replica is missing or does not match file.
+     */
+    OpenFile openLocalFile(DataFile file);
+
+    /** Opens a copy from one of workerNames, which stays in this worker's bounded cache. */
+    CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames);
+
+    /** Starts the download that openRemoteFile would need. */
+    void prefetchFile(DataFile file, List<String> workerNames);
 
     /** Returns an unused path for a new file. The caller deletes the file unless it passes it to storeFile. */
     Path createTemporaryPath();
@@ -31,4 +42,7 @@ public interface FileStore {
      * the import.
      */
     CompletableFuture<Change.AddFiles> importFiles(TableMetadata table, String relativePath, long writeId);
+
+    /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
+    Executor getFileExecutor();
 }

@@ -2,6 +2,7 @@ package io.nyala.storage;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.storage.local.ReplicaDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a file is missing, changed, corrupt or unreadable. An attempt that reads another one can succeed. */
@@ -14,10 +15,15 @@ public final class ReplicaFailureException extends NyalaException {
     public ReplicaFailureException(String workerName, long fileId, String problem, @Nullable Throwable cause) {
         super(
                 SqlState.DATA_CORRUPTED,
-                "cannot read data file %s on worker %s: %s".formatted(getFileName(fileId), workerName, problem),
+                "cannot read data file %s on worker %s: %s"
+                        .formatted(ReplicaDirectory.getFileName(fileId), workerName, problem),
                 cause);
         this.workerName = workerName;
         this.fileId = fileId;
+    }
+
+    public ReplicaFailureException(String workerName, long fileId, Exception cause) {
+        this(workerName, fileId, String.valueOf(cause.getMessage()), cause);
     }
 
     public String getWorkerName() {
@@ -26,9 +32,5 @@ public final class ReplicaFailureException extends NyalaException {
 
     public long getFileId() {
         return fileId;
-    }
-
-    private static String getFileName(long fileId) {
-        return java.util.HexFormat.of().toHexDigits(fileId) + ".parquet";
     }
 }

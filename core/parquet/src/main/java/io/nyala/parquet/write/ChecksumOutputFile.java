@@ -12,7 +12,7 @@ import org.apache.parquet.io.PositionOutputStream;
 
 /** A local output file that computes its size and CRC32C while it is written. */
 final class ChecksumOutputFile extends PositionOutputStream implements OutputFile {
-    private static final int BUFFER_BYTES = 32 * 1024;
+    private static final int BUFFER_BYTES = 8 * 1024;
 
     private final CRC32C checksum = new CRC32C();
     private final OutputStream output;

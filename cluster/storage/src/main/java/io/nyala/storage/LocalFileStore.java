@@ -1,0 +1,80 @@
+package io.nyala.storage;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parquet.write.WrittenFile;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.FileOpener;
+import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.local.ReplicaDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+
+/** A store with one replica of each file and no peers, for running the executor outside a cluster. */
+public final class LocalFileStore implements FileStore {
+    private final ReplicaDirectory directory;
+    private final String workerName;
+    private final FileOpener opener = new FileOpener();
+
+    public LocalFileStore(Path root, String workerName) throws IOException {
+        this.directory = new ReplicaDirectory(root);
+        this.workerName = workerName;
+    }
+
+    @Override
+    public Path getLocalPath(long fileId) {
+        return directory.getPath(fileId);
+    }
+
+    @Override
+    public OpenFile openLocalFile(DataFile file) {
+        return opener.openFile(
+                getLocalPath(file.fileId()),
+                FileIdentity.of(file),
+                error -> new ReplicaFailureException(workerName, file.fileId(), error));
+    }
+
+    @Override
+    public CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames) {
+        return CompletableFuture.supplyAsync(() -> openLocalFile(file), getFileExecutor());
+    }
+
+    @Override
+    public void prefetchFile(DataFile file, List<String> workerNames) {}
+
+    @Override
+    public Path createTemporaryPath() {
+        return directory.createTemporaryPath();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content) {
+        try {
+            DurableFiles.syncPath(temporaryPath);
+            directory.installFile(fileId, temporaryPath);
+            directory.syncDirectory();
+            return CompletableFuture.completedFuture(List.of(workerName));
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(StorageErrors.createWriteError(e));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Change.AddFiles> importFiles(TableMetadata table, String relativePath, long writeId) {
+        return CompletableFuture.failedFuture(
+                new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "importing files requires a cluster"));
+    }
+
+    @Override
+    public Executor getFileExecutor() {
+        return ForkJoinPool.commonPool();
+    }
+}

@@ -1,0 +1,126 @@
+package io.nyala.storage;
+
+import io.nyala.health.MembershipService;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parquet.write.WrittenFile;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.FileOpener;
+import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.transfer.FileDownloader;
+import io.nyala.storage.transfer.FileReplicator;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.RemoteFileCache;
+import io.nyala.storage.transfer.ReplicaServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The file store of a worker in a cluster: the entry class of this module. */
+public final class StorageService implements FileStore, AutoCloseable {
+    private final Peers peers;
+    private final ReplicaDirectory directory;
+    private final FileOpener opener = new FileOpener();
+    private final ExecutorService blockingExecutor = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("storage-io-", 0).factory());
+    private final ThreadPoolExecutor fileExecutor = createFileExecutor();
+    private final ReplicaServer server;
+    private final FileReplicator replicator;
+    private final RemoteFileCache cache;
+
+    private StorageService(StorageConfig config, Peers peers) throws IOException {
+        this.peers = peers;
+        directory = new ReplicaDirectory(config.dataDirectory());
+        server = new ReplicaServer(config, peers, directory, blockingExecutor);
+        replicator = new FileReplicator(peers, directory, server);
+        cache = new RemoteFileCache(
+                new FileDownloader(peers, directory),
+                opener,
+                blockingExecutor,
+                peers.getLocalName(),
+                config.cacheBytes());
+    }
+
+    /** Waits for no other node. */
+    public static StorageService start(
+            StorageConfig config, RpcTransport transport, MembershipService membership, MetadataService metadata)
+            throws IOException {
+        StorageService service = new StorageService(config, new Peers(transport, membership, metadata));
+        service.server.registerHandlers(_ -> {});
+        return service;
+    }
+
+    @Override
+    public Path getLocalPath(long fileId) {
+        return directory.getPath(fileId);
+    }
+
+    @Override
+    public OpenFile openLocalFile(DataFile file) {
+        return opener.openFile(getLocalPath(file.fileId()), FileIdentity.of(file), error -> {
+            return new ReplicaFailureException(peers.getLocalName(), file.fileId(), error);
+        });
+    }
+
+    @Override
+    public CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames) {
+        return cache.openFile(FileIdentity.of(file), workerNames);
+    }
+
+    @Override
+    public void prefetchFile(DataFile file, List<String> workerNames) {
+        cache.prefetchFile(FileIdentity.of(file), workerNames);
+    }
+
+    @Override
+    public Path createTemporaryPath() {
+        return directory.createTemporaryPath();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content) {
+        FileIdentity file = new FileIdentity(fileId, content.sizeBytes(), content.checksum());
+        return CompletableFuture.supplyAsync(() -> replicator.storeFile(file, temporaryPath), blockingExecutor);
+    }
+
+    @Override
+    public CompletableFuture<Change.AddFiles> importFiles(TableMetadata table, String relativePath, long writeId) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    }
+
+    @Override
+    public Executor getFileExecutor() {
+        return fileExecutor;
+    }
+
+    @Override
+    public void close() {
+        blockingExecutor.shutdownNow();
+        fileExecutor.shutdownNow();
+    }
+
+    /** Platform threads, because computation on a virtual thread would keep client sessions off its carrier. */
+    private static ThreadPoolExecutor createFileExecutor() {
+        int threadCount = Runtime.getRuntime().availableProcessors();
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name("storage-file-", 0).factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
+    }
+}

@@ -1,0 +1,14 @@
+package io.nyala.storage.local;
+
+import io.nyala.metadata.DataFile;
+
+/**
+ * What the metadata says about the content of a file.
+ *
+ * @param checksum the CRC32C of the whole file
+ */
+public record FileIdentity(long fileId, long sizeBytes, int checksum) {
+    public static FileIdentity of(DataFile file) {
+        return new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum());
+    }
+}

@@ -1,0 +1,147 @@
+package io.nyala.storage.local;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.FileIds;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+
+/**
+ * The data files on one worker's disk: replicas in "files", and everything that a restart may discard in "temporary".
+ * Thread-safe.
+ */
+public final class ReplicaDirectory {
+    private static final String FORMAT_VERSION = "1";
+    private static final String SUFFIX = ".parquet";
+    private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.parquet");
+
+    private final Path fileDirectory;
+    private final Path temporaryDirectory;
+    private final AtomicLong temporaryCount = new AtomicLong();
+    private final Long2ObjectMap<LongSet> fileIdsByWriteId = new Long2ObjectOpenHashMap<>();
+
+    /** Creates the layout under root if it is absent, and deletes the temporary files of the previous process. */
+    public ReplicaDirectory(Path root) throws IOException {
+        fileDirectory = Files.createDirectories(root.resolve("files"));
+        temporaryDirectory = Files.createDirectories(root.resolve("temporary"));
+        checkFormatVersion(root);
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(temporaryDirectory)) {
+            for (Path path : paths) {
+                Files.delete(path);
+            }
+        }
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(fileDirectory)) {
+            for (Path path : paths) {
+                String name = path.getFileName().toString();
+                if (FILE_NAME.matcher(name).matches()) {
+                    registerFile(HexFormat.fromHexDigitsToLong(name, 0, name.length() - SUFFIX.length()));
+                }
+            }
+        }
+    }
+
+    public static String getFileName(long fileId) {
+        return HexFormat.of().toHexDigits(fileId) + SUFFIX;
+    }
+
+    public Path getPath(long fileId) {
+        return fileDirectory.resolve(getFileName(fileId));
+    }
+
+    public Path createTemporaryPath() {
+        return temporaryDirectory.resolve(temporaryCount.incrementAndGet() + SUFFIX);
+    }
+
+    /** Moves temporaryPath over any earlier copy. It is durable once both it and syncDirectory have been fsynced. */
+    public void installFile(long fileId, Path temporaryPath) throws IOException {
+        Files.move(temporaryPath, getPath(fileId), StandardCopyOption.ATOMIC_MOVE);
+        registerFile(fileId);
+    }
+
+    /** Adds a replica that shares the content of source, which must be on the same file system. */
+    public void linkFile(long fileId, Path source) throws IOException {
+        Files.createLink(getPath(fileId), source);
+        registerFile(fileId);
+    }
+
+    public void syncDirectory() throws IOException {
+        DurableFiles.syncPath(fileDirectory);
+    }
+
+    public void deleteFile(long fileId) throws IOException {
+        ChecksumFiles.deleteDataFile(getPath(fileId));
+        unregisterFile(fileId);
+    }
+
+    /** Whether this process has found or stored the file. It may have been deleted from outside since. */
+    public synchronized boolean containsFile(long fileId) {
+        LongSet fileIds = fileIdsByWriteId.get(FileIds.getWriteId(fileId));
+        return fileIds != null && fileIds.contains(fileId);
+    }
+
+    /** Reads the whole replica, if there is one. */
+    public boolean hasIntactCopy(FileIdentity file) {
+        try {
+            Path path = getPath(file.fileId());
+            BlockChecksums checksums = containsFile(file.fileId()) ? ChecksumFiles.computeChecksums(path) : null;
+            if (checksums == null || !checksums.matchesFile(file)) {
+                return false;
+            }
+            if (ChecksumFiles.readChecksums(path, file) == null) {
+                ChecksumFiles.saveChecksums(path, checksums);
+            }
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    public synchronized long[] listFileIds(long writeId) {
+        LongSet fileIds = fileIdsByWriteId.get(writeId);
+        return fileIds == null ? new long[0] : fileIds.toLongArray();
+    }
+
+    public long getUsableBytes() {
+        return fileDirectory.toFile().getUsableSpace();
+    }
+
+    private synchronized void registerFile(long fileId) {
+        fileIdsByWriteId
+                .computeIfAbsent(FileIds.getWriteId(fileId), _ -> new LongOpenHashSet(1))
+                .add(fileId);
+    }
+
+    private synchronized void unregisterFile(long fileId) {
+        LongSet fileIds = fileIdsByWriteId.get(FileIds.getWriteId(fileId));
+        if (fileIds != null && fileIds.remove(fileId) && fileIds.isEmpty()) {
+            fileIdsByWriteId.remove(FileIds.getWriteId(fileId));
+        }
+    }
+
+    private static void checkFormatVersion(Path root) throws IOException {
+        Path versionFile = root.resolve("format-version");
+        if (!Files.exists(versionFile)) {
+            DurableFiles.replaceFile(versionFile, (FORMAT_VERSION + "\n").getBytes(StandardCharsets.UTF_8));
+            DurableFiles.syncPath(root.resolve(".."));
+        }
+        String version = Files.readString(versionFile).strip();
+        if (!version.equals(FORMAT_VERSION)) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "storage directory %s has format version %s, and this build reads version %s"
+                            .formatted(root, version, FORMAT_VERSION));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.nyala.storage.transfer;
+
+import io.netty.buffer.ByteBufUtil;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Payloads;
+import io.nyala.storage.ReplicaFailureException;
+import io.nyala.storage.StorageErrors;
+import io.nyala.storage.local.BlockChecksums;
+import io.nyala.storage.local.ChecksumFiles;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.proto.ReadRequest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Fetches verified copies of files from other workers. Its methods block. */
+public final class FileDownloader {
+    static final int CHUNK_BYTES = 512 * 1024;
+
+    /** A silent peer fails a request much sooner. This bounds one that answers pings while its disk hangs. */
+    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A complete file in the temporary directory, not yet fsynced. */
+    public record Download(Path path, BlockChecksums checksums) {}
+
+    private final Peers peers;
+    private final ReplicaDirectory directory;
+
+    public FileDownloader(Peers peers, ReplicaDirectory directory) {
+        this.peers = peers;
+        this.directory = directory;
+    }
+
+    /** Tries each of sourceNames, the live ones first and in random order. */
+    public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle) {
+        List<String> candidates = new ArrayList<>(sourceNames);
+        Collections.shuffle(candidates);
+        List<String> aliveNames = candidates.stream().filter(peers::isAlive).toList();
+        candidates.sort(Comparator.comparing(name -> !aliveNames.contains(name)));
+        ReplicaFailureException firstFailure = null;
+        for (String sourceName : candidates) {
+            try {
+                return downloadFrom(file, sourceName, throttle);
+            } catch (ReplicaFailureException e) {
+                firstFailure = firstFailure == null ? e : firstFailure;
+            } catch (IOException e) {
+                throw StorageErrors.createWriteError(e);
+            }
+        }
+        throw Objects.requireNonNullElseGet(
+                firstFailure,
+                () -> new ReplicaFailureException(peers.getLocalName(), file.fileId(), "no other worker has it", null));
+    }
+
+    /** Local failures are IOExceptions, and those of the source are ReplicaFailureExceptions. */
+    private Download downloadFrom(FileIdentity file, String sourceName, Throttle throttle) throws IOException {
+        Path path = directory.createTemporaryPath();
+        boolean isComplete = false;
+        try {
+            try (OutputStream output = Files.newOutputStream(path)) {
+                copyChunks(file, peers.getConnection(sourceName), output, throttle);
+            }
+            BlockChecksums checksums = ChecksumFiles.computeChecksums(path);
+            if (!checksums.matchesFile(file)) {
+                peers.getConnection(sourceName).send(Peers.SUSPECT_MESSAGE, createRequest(file, 0));
+                throw new NyalaException(SqlState.DATA_CORRUPTED, "its content does not match its checksum");
+            }
+            isComplete = true;
+            return new Download(path, checksums);
+        } catch (NyalaException e) {
+            throw new ReplicaFailureException(sourceName, file.fileId(), e);
+        } finally {
+            if (!isComplete) {
+                Files.deleteIfExists(path);
+            }
+        }
+    }
+
+    /** Keeps one request in flight while it writes the previous chunk. */
+    private static void copyChunks(FileIdentity file, Connection source, OutputStream output, Throttle throttle)
+            throws IOException {
+        CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0);
+        for (long position = 0; position < file.sizeBytes(); position += CHUNK_BYTES) {
+            byte[] chunk = Futures.awaitResult(nextChunk);
+            throttle.acquireBytes(Math.max(chunk.length, Throttle.FILE_OVERHEAD_BYTES));
+            if (position + CHUNK_BYTES < file.sizeBytes()) {
+                nextChunk = requestChunk(source, file, position + CHUNK_BYTES);
+            }
+            output.write(chunk);
+        }
+    }
+
+    private static CompletableFuture<byte[]> requestChunk(Connection source, FileIdentity file, long position) {
+        return source.request(
+                Peers.READ_MESSAGE,
+                Payloads.encode(createRequest(file, position)),
+                ByteBufUtil::getBytes,
+                CHUNK_TIMEOUT);
+    }
+
+    private static ReadRequest createRequest(FileIdentity file, long position) {
+        return ReadRequest.newBuilder()
+                .setFileId(file.fileId())
+                .setPosition(position)
+                .setLength((int) Math.min(CHUNK_BYTES, file.sizeBytes() - position))
+                .build();
+    }
+}

@@ -1,0 +1,109 @@
+package io.nyala.storage.transfer;
+
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.FileIds;
+import io.nyala.storage.StorageErrors;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Gives uncommitted files their replicas, and replaces each worker that fails with the next one. Its methods block. */
+public final class FileReplicator {
+    private static final int MAX_CONCURRENT_FILES = 16;
+
+    private final Peers peers;
+    private final ReplicaDirectory directory;
+    private final ReplicaServer server;
+    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_FILES, true);
+
+    public FileReplicator(Peers peers, ReplicaDirectory directory, ReplicaServer server) {
+        this.peers = peers;
+        this.directory = directory;
+        this.server = server;
+    }
+
+    /** The files of a write go around the ring, so that a load through one worker is spread over the cluster. */
+    public List<String> storeFile(FileIdentity file, Path temporaryPath) {
+        permits.acquireUninterruptibly();
+        try {
+            directory.installFile(file.fileId(), temporaryPath);
+            server.checkWriteIsOpen(file.fileId());
+            long startIndex = FileIds.getWriteId(file.fileId()) + file.fileId() % FileIds.SEQUENCE_LIMIT;
+            List<String> holderNames = addHolders(
+                    startIndex,
+                    List.of(),
+                    target -> server.requestCopies(target, List.of(file), List.of(peers.getLocalName()), false));
+            if (!holderNames.contains(peers.getLocalName())) {
+                directory.deleteFile(file.fileId());
+            }
+            return holderNames;
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        } finally {
+            permits.release();
+        }
+    }
+
+    /** Copies files, all of which holderNames have fsynced, until they have enough replicas. Returns all holders. */
+    public List<String> completeReplicas(List<FileIdentity> files, List<String> holderNames) {
+        return addHolders(
+                peers.createPlacement().findRingIndex(holderNames.getFirst()),
+                holderNames,
+                target -> server.requestCopies(target, files, holderNames, false));
+    }
+
+    private List<String> addHolders(
+            long startIndex, List<String> initialNames, Function<String, CompletableFuture<?>> copier) {
+        List<String> holderNames = new ArrayList<>(initialNames);
+        Map<String, NyalaException> failures = new LinkedHashMap<>();
+        while (true) {
+            ReplicaPlacement placement = peers.createPlacement();
+            List<String> targetNames = placement.chooseWorkers(startIndex, holderNames, failures.keySet());
+            if (targetNames.isEmpty()) {
+                checkReplicaCount(holderNames.size(), placement.getMinimumCount(), failures);
+                return List.copyOf(holderNames);
+            }
+            List<CompletableFuture<?>> copies = targetNames.stream().map(copier).toList();
+            for (int index = 0; index < copies.size(); index++) {
+                try {
+                    Futures.awaitResult(copies.get(index));
+                    holderNames.add(targetNames.get(index));
+                } catch (NyalaException e) {
+                    // The write is over, or the source is at fault: no other target would succeed.
+                    if (e.getSqlState() == SqlState.QUERY_CANCELED
+                            || (e.getSqlState() == SqlState.DATA_CORRUPTED
+                                    && failures.size() >= ReplicaPlacement.REPLICA_COUNT)) {
+                        throw e;
+                    }
+                    failures.put(targetNames.get(index), e);
+                }
+            }
+        }
+    }
+
+    private static void checkReplicaCount(int replicaCount, int minimumCount, Map<String, NyalaException> failures) {
+        if (replicaCount >= minimumCount) {
+            return;
+        }
+        NyalaException cause = failures.values().stream()
+                .filter(failure -> failure.getSqlState() == SqlState.DISK_FULL)
+                .findFirst()
+                .or(() -> failures.values().stream().findFirst())
+                .orElse(new NyalaException(SqlState.CONNECTION_FAILURE, "too few workers are running"));
+        throw new NyalaException(
+                cause.getSqlState() == SqlState.DISK_FULL ? SqlState.DISK_FULL : SqlState.CONNECTION_FAILURE,
+                "a data file could be stored on %d of the required %d workers: %s"
+                        .formatted(replicaCount, minimumCount, cause.getMessage()),
+                cause);
+    }
+}

@@ -1,0 +1,44 @@
+package io.nyala.storage.transfer;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.MetadataService;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.RpcTransport;
+
+/** The cluster as the parts of the store see it. */
+public record Peers(RpcTransport transport, MembershipService membership, MetadataService metadata) {
+    public static final int READ_MESSAGE = 70;
+    public static final int COPY_MESSAGE = 71;
+    public static final int LIST_IMPORT_MESSAGE = 72;
+    public static final int LINK_IMPORT_MESSAGE = 73;
+
+    /** One-way: the file of the enclosed ReadRequest failed verification after a download. */
+    public static final int SUSPECT_MESSAGE = 74;
+
+    public String getLocalName() {
+        return transport.getLocalIdentity().name();
+    }
+
+    public ReplicaPlacement createPlacement() {
+        return new ReplicaPlacement(membership.getView(), metadata.getSnapshot());
+    }
+
+    public boolean isAlive(String workerName) {
+        WorkerInfo worker = membership.getView().findWorker(workerName);
+        return worker != null && worker.state() == WorkerState.ALIVE;
+    }
+
+    /** Throws CONNECTION_FAILURE if the worker is unknown or dead. */
+    public Connection getConnection(String workerName) {
+        WorkerInfo worker = membership.getView().findWorker(workerName);
+        if (worker == null || worker.state() == WorkerState.DEAD) {
+            throw new NyalaException(SqlState.CONNECTION_FAILURE, "worker " + workerName + " is not running");
+        }
+        return worker.getConnection(transport, Lane.BULK);
+    }
+}

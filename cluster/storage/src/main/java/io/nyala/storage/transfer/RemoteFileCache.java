@@ -1,0 +1,128 @@
+package io.nyala.storage.transfer;
+
+import io.nyala.storage.ReplicaFailureException;
+import io.nyala.storage.local.ChecksumFiles;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.FileOpener;
+import io.nyala.storage.local.OpenFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies on disk of other workers' files, evicted least recently used first. An entry is pinned from its request until it
+ * has been opened; after that the open descriptor outlives an eviction.
+ */
+public final class RemoteFileCache {
+    private static final Logger LOG = LoggerFactory.getLogger(RemoteFileCache.class);
+    private static final int MAX_CONCURRENT_DOWNLOADS = 8;
+
+    private static final class Entry {
+        final CompletableFuture<Path> path;
+        int pinCount;
+
+        Entry(CompletableFuture<Path> path) {
+            this.path = path;
+        }
+    }
+
+    private final FileDownloader downloader;
+    private final FileOpener opener;
+    private final Executor executor;
+    private final String localName;
+    private final long capacityBytes;
+    private final Semaphore downloadPermits = new Semaphore(MAX_CONCURRENT_DOWNLOADS, true);
+    private final Map<FileIdentity, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private long usedBytes;
+
+    public RemoteFileCache(
+            FileDownloader downloader, FileOpener opener, Executor executor, String localName, long capacityBytes) {
+        this.downloader = downloader;
+        this.opener = opener;
+        this.executor = executor;
+        this.localName = localName;
+        this.capacityBytes = capacityBytes;
+    }
+
+    public CompletableFuture<OpenFile> openFile(FileIdentity file, List<String> sourceNames) {
+        Entry entry = pinEntry(file, sourceNames);
+        return entry.path
+                .thenApply(path -> opener.openFile(path, file, error -> {
+                    removeEntry(file, entry);
+                    return new ReplicaFailureException(localName, file.fileId(), error);
+                }))
+                .whenComplete((_, error) -> releaseEntry(file, entry, error != null));
+    }
+
+    public void prefetchFile(FileIdentity file, List<String> sourceNames) {
+        Entry entry = pinEntry(file, sourceNames);
+        entry.path.whenComplete((_, error) -> releaseEntry(file, entry, error != null));
+    }
+
+    private synchronized Entry pinEntry(FileIdentity file, List<String> sourceNames) {
+        Entry entry = entries.get(file);
+        if (entry == null) {
+            entry = new Entry(CompletableFuture.supplyAsync(() -> downloadFile(file, sourceNames), executor));
+            entries.put(file, entry);
+            usedBytes += getCost(file);
+        }
+        entry.pinCount++;
+        return entry;
+    }
+
+    private Path downloadFile(FileIdentity file, List<String> sourceNames) {
+        downloadPermits.acquireUninterruptibly();
+        try {
+            FileDownloader.Download download = downloader.downloadFile(file, sourceNames, Throttle.UNLIMITED);
+            ChecksumFiles.saveChecksums(download.path(), download.checksums());
+            return download.path();
+        } finally {
+            downloadPermits.release();
+        }
+    }
+
+    private synchronized void releaseEntry(FileIdentity file, Entry entry, boolean hasFailed) {
+        if (hasFailed) {
+            removeEntry(file, entry);
+        }
+        entry.pinCount--;
+        long excessBytes = usedBytes - capacityBytes;
+        List<Map.Entry<FileIdentity, Entry>> victims = new ArrayList<>();
+        for (Map.Entry<FileIdentity, Entry> candidate : entries.entrySet()) {
+            if (excessBytes <= 0) {
+                break;
+            } else if (candidate.getValue().pinCount == 0) {
+                victims.add(candidate);
+                excessBytes -= getCost(candidate.getKey());
+            }
+        }
+        victims.forEach(victim -> removeEntry(victim.getKey(), victim.getValue()));
+    }
+
+    private synchronized void removeEntry(FileIdentity file, Entry entry) {
+        if (entries.remove(file, entry)) {
+            usedBytes -= getCost(file);
+            entry.path.thenAcceptAsync(RemoteFileCache::deleteCopy, executor);
+        }
+    }
+
+    private static long getCost(FileIdentity file) {
+        return file.sizeBytes() + Throttle.FILE_OVERHEAD_BYTES;
+    }
+
+    private static void deleteCopy(Path path) {
+        try {
+            ChecksumFiles.deleteDataFile(path);
+        } catch (IOException e) {
+            LOG.warn("Could not delete cached file {}: {}", path, e.toString());
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.nyala.storage.transfer;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.time.Duration;
+
+/** Limits the rate of background I/O by making its threads sleep. Thread-safe. */
+public final class Throttle {
+    public static final Throttle UNLIMITED = new Throttle(Long.MAX_VALUE);
+
+    /** The cost of a file beyond its bytes, which also bounds the rate for tiny files. */
+    public static final long FILE_OVERHEAD_BYTES = 64 * 1024;
+
+    private final long bytesPerSecond;
+    private long nextFreeNanos = System.nanoTime();
+
+    public Throttle(long bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Waits until the bytes of earlier calls have been paid for. */
+    public void acquireBytes(long byteCount) {
+        long waitNanos;
+        synchronized (this) {
+            long nowNanos = System.nanoTime();
+            waitNanos = Math.max(0, nextFreeNanos - nowNanos);
+            nextFreeNanos = nowNanos + waitNanos + (long) (byteCount * 1e9 / bytesPerSecond);
+        }
+        try {
+            if (waitNanos > 0) {
+                Thread.sleep(Duration.ofNanos(waitNanos));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new NyalaException(SqlState.ADMIN_SHUTDOWN, "the worker is stopping", e);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.nyala.storage.write;
+
+import io.nyala.metadata.Column;
+import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.parquet.write.WrittenFile;
+import io.nyala.vector.Batch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A temporary file of one partition that can take further row groups. Used by one thread at a time. */
+final class PendingFile {
+    private static final Logger LOG = LoggerFactory.getLogger(PendingFile.class);
+
+    /** A scan assigns whole files to workers, so even a table of a few million rows needs several. */
+    private static final long TARGET_ROW_COUNT = 8L * BatchFileWriter.ROW_GROUP_ROW_COUNT;
+
+    private static final long TARGET_SIZE_BYTES = 128L << 20;
+
+    private final Path path;
+    private final BatchFileWriter writer;
+    private long rowCount;
+
+    PendingFile(Path path, List<Column> columns) throws IOException {
+        this.path = path;
+        writer = new BatchFileWriter(
+                path,
+                columns.stream().map(Column::name).toList(),
+                columns.stream().map(Column::type).toList());
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    void writeRowGroup(List<Batch> batches) throws IOException {
+        for (Batch batch : batches) {
+            writer.writeBatch(batch);
+            rowCount += batch.rowCount();
+        }
+        writer.flushRowGroup();
+    }
+
+    boolean isFull() {
+        return rowCount >= TARGET_ROW_COUNT || writer.getWrittenBytes() >= TARGET_SIZE_BYTES;
+    }
+
+    WrittenFile finishFile() throws IOException {
+        return writer.finishFile();
+    }
+
+    void discardFile() {
+        try (writer) {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            LOG.debug("Error while discarding {}", path, e);
+        }
+    }
+}

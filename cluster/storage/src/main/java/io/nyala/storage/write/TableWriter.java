@@ -1,0 +1,322 @@
+package io.nyala.storage.write;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.StatisticsCollector;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.parquet.write.WrittenFile;
+import io.nyala.storage.FileStore;
+import io.nyala.storage.StorageErrors;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns batches into replicated files, as few per partition as memory allows. Callers only copy rows into buffers; the
+ * store's executor encodes full buffers in parallel. Thread-safe, and no method blocks.
+ */
+public final class TableWriter implements AutoCloseable {
+    public static final int MAX_PARTITION_COUNT = 200_000;
+
+    private static final int MAX_OPEN_FILE_COUNT = 512;
+    private static final long MAX_ROW_GROUP_BYTES = 64L << 20;
+    private static final CompletableFuture<?> WRITABLE = CompletableFuture.completedFuture(null);
+
+    /** The durable, uncommitted files of the write. */
+    public record Result(List<NewFile> files, WriteStatistics statistics) {}
+
+    private static final class Partition {
+        final List<Object> values;
+        final Deque<PendingFile> idleFiles = new ArrayDeque<>(1);
+
+        @Nullable
+        RowBuffer buffer;
+
+        long bufferedBytes;
+
+        Partition(List<Object> values) {
+            this.values = values;
+        }
+    }
+
+    private final FileStore store;
+    private final FileIdRange fileIds;
+    private final long memoryLimitBytes;
+    private final BatchPartitioner partitioner;
+    private final List<Column> storedColumns;
+    private final List<DataType> storedTypes;
+    private final int[] storedIndexes;
+    private final ColumnMapping mapping;
+    private final Queue<StatisticsCollector> collectors = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+    // Guarded by this.
+    private final Map<List<Object>, Partition> partitions = new HashMap<>();
+    private final List<NewFile> storedFiles = new ArrayList<>();
+    private CompletableFuture<?> writable = WRITABLE;
+    private long bufferedBytes;
+    private long encodingBytes;
+    private int idleFileCount;
+    private int taskCount;
+    private boolean isFinishing;
+
+    public TableWriter(FileStore store, WriteLayout layout, FileIdRange fileIds) {
+        this.store = store;
+        this.fileIds = fileIds;
+        memoryLimitBytes = Math.min(Runtime.getRuntime().maxMemory() / 6, 512L << 20);
+        partitioner = new BatchPartitioner(layout);
+        storedColumns = layout.getStoredColumns();
+        storedTypes = storedColumns.stream().map(Column::type).toList();
+        storedIndexes =
+                storedColumns.stream().mapToInt(layout.columns()::indexOf).toArray();
+        mapping = layout.getMapping();
+    }
+
+    /** The caller waits for getWritableFuture before it appends more. */
+    public void appendBatch(Batch batch) {
+        Vector[] columns =
+                Arrays.stream(storedIndexes).mapToObj(batch::getColumn).toArray(Vector[]::new);
+        Map<List<Object>, IntArrayList> rowsByPartition = partitioner.groupRows(batch);
+        synchronized (this) {
+            if (result.isDone()) {
+                return;
+            }
+            rowsByPartition.forEach((values, rows) -> appendRows(getPartition(values), columns, rows));
+            if (bufferedBytes > memoryLimitBytes / 2) {
+                flushLargestBuffers();
+            }
+            if (encodingBytes > memoryLimitBytes / 2 && writable.isDone()) {
+                writable = new CompletableFuture<>();
+            }
+        }
+    }
+
+    /** Completes when there is room for more rows, and fails if the write has failed. */
+    public synchronized CompletableFuture<?> getWritableFuture() {
+        return result.isDone() ? result : writable;
+    }
+
+    public synchronized long getRetainedBytes() {
+        return bufferedBytes + encodingBytes;
+    }
+
+    /** Call once, after the last appendBatch has returned. */
+    public CompletableFuture<Result> finishWrite() {
+        synchronized (this) {
+            isFinishing = true;
+            taskCount++;
+            for (Partition partition : partitions.values()) {
+                if (partition.buffer != null) {
+                    flushBuffer(partition, partition.buffer);
+                }
+            }
+        }
+        finishTask(0);
+        return result;
+    }
+
+    /** Abandons an unfinished write. Aborting its write id deletes the files that are already stored. */
+    @Override
+    public void close() {
+        if (!result.isDone()) {
+            failWrite(new NyalaException(SqlState.QUERY_CANCELED, "the write was abandoned"));
+        }
+    }
+
+    private Partition getPartition(List<Object> values) {
+        Partition partition = partitions.computeIfAbsent(values, Partition::new);
+        if (partitions.size() > MAX_PARTITION_COUNT) {
+            throw new NyalaException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "one statement cannot write more than " + MAX_PARTITION_COUNT + " partitions on a worker")
+                    .withHint("Split the statement, or choose a partition key with fewer distinct values.");
+        }
+        return partition;
+    }
+
+    private void appendRows(Partition partition, Vector[] columns, IntArrayList rows) {
+        int[] remainingRows = rows.elements();
+        for (int remainingCount = rows.size(); remainingCount > 0; ) {
+            RowBuffer buffer = partition.buffer == null ? new RowBuffer(storedTypes) : partition.buffer;
+            int count = Math.min(remainingCount, BatchFileWriter.ROW_GROUP_ROW_COUNT - buffer.getRowCount());
+            buffer.appendRows(columns, remainingRows, count);
+            long retainedBytes = buffer.getRetainedBytes();
+            bufferedBytes += retainedBytes - partition.bufferedBytes;
+            partition.bufferedBytes = retainedBytes;
+            partition.buffer = buffer;
+            if (buffer.getRowCount() == BatchFileWriter.ROW_GROUP_ROW_COUNT || retainedBytes > MAX_ROW_GROUP_BYTES) {
+                flushBuffer(partition, buffer);
+            }
+            remainingRows = Arrays.copyOfRange(remainingRows, count, remainingCount);
+            remainingCount -= count;
+        }
+    }
+
+    private void flushLargestBuffers() {
+        List<Partition> largestFirst = new ArrayList<>(partitions.values());
+        largestFirst.sort(Comparator.comparingLong(partition -> -partition.bufferedBytes));
+        for (Partition partition : largestFirst) {
+            if (partition.buffer == null || bufferedBytes <= memoryLimitBytes / 3) {
+                return;
+            }
+            flushBuffer(partition, partition.buffer);
+        }
+    }
+
+    private void flushBuffer(Partition partition, RowBuffer buffer) {
+        long byteCount = partition.bufferedBytes;
+        partition.buffer = null;
+        partition.bufferedBytes = 0;
+        bufferedBytes -= byteCount;
+        submitTask(partition, buffer, byteCount);
+    }
+
+    /** @param buffer null to finish one idle file of partition */
+    private void submitTask(Partition partition, @Nullable RowBuffer buffer, long byteCount) {
+        encodingBytes += byteCount;
+        taskCount++;
+        store.getFileExecutor().execute(() -> {
+            if (!result.isDone()) {
+                runTask(partition, buffer == null ? List.of() : buffer.buildBatches());
+            }
+            finishTask(byteCount);
+        });
+    }
+
+    private void runTask(Partition partition, List<Batch> batches) {
+        PendingFile file = takeIdleFile(partition);
+        try {
+            file = file == null ? new PendingFile(store.createTemporaryPath(), storedColumns) : file;
+            file.writeRowGroup(batches);
+            collectStatistics(batches);
+            if (!offerIdleFile(partition, file)) {
+                storeFile(partition, file);
+            }
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            if (file != null) {
+                file.discardFile();
+            }
+            failWrite(e instanceof IOException ioError ? StorageErrors.createWriteError(ioError) : e);
+        }
+    }
+
+    private void collectStatistics(List<Batch> batches) {
+        StatisticsCollector collector = collectors.poll();
+        collector = collector == null ? new StatisticsCollector(storedColumns) : collector;
+        for (Batch batch : batches) {
+            for (int index = 0; index < storedIndexes.length; index++) {
+                collector.addVector(index, batch.getColumn(index));
+            }
+        }
+        collectors.add(collector);
+    }
+
+    private synchronized @Nullable PendingFile takeIdleFile(Partition partition) {
+        PendingFile file = partition.idleFiles.poll();
+        idleFileCount -= file == null ? 0 : 1;
+        return file;
+    }
+
+    private synchronized boolean offerIdleFile(Partition partition, PendingFile file) {
+        if (result.isDone()) {
+            throw new NyalaException(SqlState.QUERY_CANCELED, "the write was abandoned");
+        } else if (isFinishing || file.isFull() || idleFileCount >= MAX_OPEN_FILE_COUNT) {
+            return false;
+        }
+        idleFileCount++;
+        partition.idleFiles.push(file);
+        return true;
+    }
+
+    private void storeFile(Partition partition, PendingFile file) throws IOException {
+        WrittenFile content = file.finishFile();
+        long fileId = fileIds.allocateFileId();
+        synchronized (this) {
+            taskCount++;
+        }
+        store.storeFile(fileId, file.getPath(), content).whenComplete((workerNames, error) -> {
+            if (error != null) {
+                failWrite(error);
+                return;
+            }
+            synchronized (this) {
+                storedFiles.add(new NewFile(
+                        fileId,
+                        content.sizeBytes(),
+                        content.rowCount(),
+                        content.checksum(),
+                        workerNames,
+                        mapping,
+                        partition.values));
+            }
+            finishTask(0);
+        });
+    }
+
+    /** Completes futures outside the lock, since their dependents call into the executor. */
+    private void finishTask(long byteCount) {
+        CompletableFuture<?> unblocked;
+        boolean isComplete;
+        synchronized (this) {
+            encodingBytes -= byteCount;
+            taskCount--;
+            if (isFinishing && taskCount == 0 && idleFileCount > 0) {
+                partitions.values().forEach(this::finishIdleFiles);
+            }
+            isComplete = isFinishing && taskCount == 0;
+            unblocked = encodingBytes <= memoryLimitBytes / 2 ? writable : WRITABLE;
+        }
+        unblocked.complete(null);
+        if (isComplete && !result.isDone()) {
+            result.completeAsync(this::buildResult, Runnable::run);
+        }
+    }
+
+    private void finishIdleFiles(Partition partition) {
+        for (int index = 0; index < partition.idleFiles.size(); index++) {
+            submitTask(partition, null, 0);
+        }
+    }
+
+    private Result buildResult() {
+        WriteStatistics statistics = collectors.stream()
+                .map(StatisticsCollector::build)
+                .reduce(WriteStatistics.EMPTY, WriteStatistics::mergeStatistics);
+        return new Result(List.copyOf(storedFiles), statistics);
+    }
+
+    private void failWrite(Throwable error) {
+        result.completeExceptionally(NyalaException.from(error));
+        List<PendingFile> files = new ArrayList<>();
+        CompletableFuture<?> blocked;
+        synchronized (this) {
+            for (Partition partition : partitions.values()) {
+                files.addAll(partition.idleFiles);
+                partition.idleFiles.clear();
+            }
+            partitions.clear();
+            idleFileCount = 0;
+            blocked = writable;
+        }
+        blocked.completeExceptionally(NyalaException.from(error));
+        files.forEach(PendingFile::discardFile);
+    }
+}

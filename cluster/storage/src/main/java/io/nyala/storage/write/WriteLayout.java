@@ -1,0 +1,25 @@
+package io.nyala.storage.write;
+
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.TableMetadata;
+import java.util.List;
+
+/** @param columns the table column of each column of the written batches, the partition key included */
+public record WriteLayout(List<Column> columns, List<Column> partitionKey) {
+    public static WriteLayout of(TableMetadata table) {
+        return new WriteLayout(table.getColumns(), table.getPartitionKey());
+    }
+
+    /** Returns the columns that files hold. Parquet needs one, even if all columns belong to the partition key. */
+    List<Column> getStoredColumns() {
+        List<Column> stored = columns.stream()
+                .filter(column -> !partitionKey.contains(column))
+                .toList();
+        return stored.isEmpty() ? List.of(columns.getFirst()) : stored;
+    }
+
+    ColumnMapping getMapping() {
+        return ColumnMapping.of(columns, partitionKey);
+    }
+}

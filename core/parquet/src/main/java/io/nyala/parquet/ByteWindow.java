@@ -1,0 +1,48 @@
+package io.nyala.parquet;
+
+/** A range of a file in memory. It reuses its array from one range to the next. */
+public final class ByteWindow {
+    private byte[] ownBytes = new byte[0];
+    private byte[] bytes = ownBytes;
+    private long firstPosition;
+    private int length;
+
+    /** Returns an array whose first newLength bytes the caller fills with the file's bytes from position. */
+    public byte[] prepareRange(long position, int newLength) {
+        if (ownBytes.length < newLength) {
+            ownBytes = new byte[newLength + newLength / 4];
+        }
+        bytes = ownBytes;
+        firstPosition = position;
+        length = newLength;
+        return bytes;
+    }
+
+    /** Covers a whole file that is already in memory, without copying it. */
+    public void wrapFile(byte[] content) {
+        bytes = content;
+        firstPosition = 0;
+        length = content.length;
+    }
+
+    public void clearRange() {
+        prepareRange(0, 0);
+    }
+
+    public boolean containsRange(long position, int rangeLength) {
+        return position >= firstPosition && position + rangeLength <= firstPosition + length;
+    }
+
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    /** Returns the index in getBytes of a position in the file. */
+    public int getIndex(long position) {
+        return (int) (position - firstPosition);
+    }
+
+    public int getCapacity() {
+        return ownBytes.length;
+    }
+}

@@ -1,0 +1,23 @@
+package io.nyala.parquet.footer;
+
+import org.apache.parquet.format.CompressionCodec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages of one column in one row group. All ranges lie within the file.
+ *
+ * @param nullCount -1 if unknown
+ * @param minimum a PLAIN lower bound in the order of the logical type, or null if there is no trustworthy one
+ * @param columnIndexLength 0 if there is no usable page index
+ */
+public record ColumnChunk(
+        long position,
+        long length,
+        CompressionCodec codec,
+        long nullCount,
+        byte @Nullable [] minimum,
+        byte @Nullable [] maximum,
+        long columnIndexPosition,
+        int columnIndexLength,
+        long offsetIndexPosition,
+        int offsetIndexLength) {}

@@ -1,0 +1,21 @@
+package io.nyala.parquet.footer;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The top-level columns of a file. Footers with equal schemas share one instance.
+ *
+ * @param chunkCount the number of column chunks in each row group
+ */
+public record FileSchema(List<FileColumn> columns, int chunkCount) {
+    /** Returns the column with exactly this name. */
+    public @Nullable FileColumn findColumn(String name) {
+        for (FileColumn column : columns) {
+            if (column.name().equals(name)) {
+                return column;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,160 @@
+package io.nyala.parquet.footer;
+
+import static io.nyala.parquet.ParquetFormatException.checkFormat;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.parquet.ByteWindow;
+import io.nyala.parquet.FormatExtensions;
+import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.encoding.LittleEndian;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and validates the footer of a file. */
+public final class FooterParser {
+    private static final int MAGIC = 0x31524150; // "PAR1"
+    private static final int ENCRYPTED_MAGIC = 0x45524150; // "PARE"
+    private static final int TAIL_BYTES = 8;
+    private static final int MAX_METADATA_BYTES = 64 << 20;
+    private static final int MAX_BOUND_BYTES = 128;
+    private static final Interner<FileSchema> SCHEMAS = Interner.newWeakInterner();
+
+    private final FileMetaData metadata;
+    private final FileSchema schema;
+    private final long dataEnd;
+
+    /** Whether each chunk's column has signed integers or floats, for which the deprecated bounds are right. */
+    private final boolean[] hasSignedOrder;
+
+    private FooterParser(FileMetaData metadata, long dataEnd) {
+        this.metadata = metadata;
+        this.dataEnd = dataEnd;
+        schema = SCHEMAS.intern(SchemaParser.parseSchema(metadata.getSchema(), readKeyValues(metadata)));
+        hasSignedOrder = new boolean[schema.chunkCount()];
+        for (FileColumn column : schema.columns()) {
+            if (column instanceof FileColumn.Supported supported) {
+                Type type = supported.scalar().physicalType();
+                ValueFormat format = supported.scalar().format();
+                hasSignedOrder[supported.chunkIndex()] = type != Type.BYTE_ARRAY
+                        && type != Type.FIXED_LEN_BYTE_ARRAY
+                        && format != ValueFormat.UNSIGNED_32
+                        && format != ValueFormat.UNSIGNED_64;
+            }
+        }
+    }
+
+    public static ParquetFooter readFooter(ParquetInput input) {
+        long tailPosition = input.getSizeBytes() - TAIL_BYTES;
+        checkFormat(tailPosition >= Integer.BYTES, "it is shorter than the smallest Parquet file");
+        ByteWindow window = new ByteWindow();
+        input.loadWindow(window, tailPosition, TAIL_BYTES);
+        int length = LittleEndian.getInt(window.getBytes(), window.getIndex(tailPosition));
+        int magic = LittleEndian.getInt(window.getBytes(), window.getIndex(tailPosition) + Integer.BYTES);
+        checkUnencrypted(magic == ENCRYPTED_MAGIC);
+        checkFormat(magic == MAGIC, "it does not end with \"PAR1\", so it is truncated or has another format");
+        checkFormat(length > 0 && length <= tailPosition - Integer.BYTES, "the footer is longer than the file");
+        checkFormat(length <= MAX_METADATA_BYTES, "the footer exceeds 64 MiB");
+        long position = tailPosition - length;
+        if (!window.containsRange(position, length)) {
+            input.loadWindow(window, position, length);
+        }
+        FileMetaData metadata = new FileMetaData();
+        ThriftReader.parseStructure(metadata, window.getBytes(), window.getIndex(position), length);
+        checkUnencrypted(metadata.isSetEncryption_algorithm());
+        return new FooterParser(metadata, position).createFooter();
+    }
+
+    private static void checkUnencrypted(boolean isEncrypted) {
+        if (isEncrypted) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "encrypted Parquet files are not supported");
+        }
+    }
+
+    private static Map<String, String> readKeyValues(FileMetaData metadata) {
+        Map<String, String> values = new HashMap<>();
+        for (KeyValue entry :
+                metadata.isSetKey_value_metadata() ? metadata.getKey_value_metadata() : List.<KeyValue>of()) {
+            values.put(entry.getKey(), entry.getValue());
+        }
+        String version = values.getOrDefault(FormatExtensions.VERSION_KEY, FormatExtensions.VERSION);
+        if (!FormatExtensions.VERSION.equals(version)) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the data file has format version %s, and this build reads version %s"
+                            .formatted(version, FormatExtensions.VERSION));
+        }
+        return values;
+    }
+
+    private ParquetFooter createFooter() {
+        List<RowGroup> rowGroups = new ArrayList<>();
+        for (org.apache.parquet.format.RowGroup group : metadata.getRow_groups()) {
+            checkFormat(
+                    group.getNum_rows() >= 0 && group.getNum_rows() < Integer.MAX_VALUE,
+                    "a row group's row count is negative or exceeds 31 bits");
+            if (group.getNum_rows() > 0) {
+                checkFormat(group.getColumnsSize() == schema.chunkCount(), "a row group does not match the schema");
+                ColumnChunk[] chunks = new ColumnChunk[schema.chunkCount()];
+                for (int index = 0; index < chunks.length; index++) {
+                    chunks[index] = createChunk(group.getColumns().get(index), index);
+                }
+                rowGroups.add(new RowGroup((int) group.getNum_rows(), List.of(chunks)));
+            }
+        }
+        return new ParquetFooter(schema, List.copyOf(rowGroups));
+    }
+
+    private ColumnChunk createChunk(org.apache.parquet.format.ColumnChunk chunk, int chunkIndex) {
+        checkFormat(chunk.isSetMeta_data(), "a column chunk has no metadata");
+        checkFormat(!chunk.isSetFile_path() || chunk.getFile_path().isEmpty(), "a column chunk is in another file");
+        ColumnMetaData column = chunk.getMeta_data();
+        long dictionaryPosition = column.getDictionary_page_offset();
+        long position = dictionaryPosition > 0
+                ? Math.min(dictionaryPosition, column.getData_page_offset())
+                : column.getData_page_offset();
+        checkFormat(isInFile(position, column.getTotal_compressed_size()), "a column chunk lies outside the file");
+        Statistics statistics = column.isSetStatistics() ? column.getStatistics() : new Statistics();
+        boolean hasKnownOrder = hasSignedOrder[chunkIndex]
+                || (chunkIndex < metadata.getColumn_ordersSize()
+                        && metadata.getColumn_orders().get(chunkIndex).isSet());
+        boolean hasBounds = hasKnownOrder && statistics.isSetMin_value() && statistics.isSetMax_value();
+        boolean hasOldBounds = hasSignedOrder[chunkIndex] && statistics.isSetMin() && statistics.isSetMax();
+        boolean hasIndex = hasKnownOrder
+                && isInFile(chunk.getColumn_index_offset(), chunk.getColumn_index_length())
+                && isInFile(chunk.getOffset_index_offset(), chunk.getOffset_index_length())
+                && Math.max(chunk.getColumn_index_length(), chunk.getOffset_index_length()) <= MAX_METADATA_BYTES;
+        return new ColumnChunk(
+                position,
+                column.getTotal_compressed_size(),
+                column.getCodec(),
+                statistics.isSetNull_count() ? statistics.getNull_count() : -1,
+                hasBounds || hasOldBounds
+                        ? limitBound(hasBounds ? statistics.getMin_value() : statistics.getMin())
+                        : null,
+                hasBounds || hasOldBounds
+                        ? limitBound(hasBounds ? statistics.getMax_value() : statistics.getMax())
+                        : null,
+                chunk.getColumn_index_offset(),
+                hasIndex ? chunk.getColumn_index_length() : 0,
+                chunk.getOffset_index_offset(),
+                chunk.getOffset_index_length());
+    }
+
+    private boolean isInFile(long position, long length) {
+        return position > 0 && length > 0 && length <= dataEnd - position;
+    }
+
+    private static byte @Nullable [] limitBound(byte[] bound) {
+        return bound.length <= MAX_BOUND_BYTES ? bound : null;
+    }
+}

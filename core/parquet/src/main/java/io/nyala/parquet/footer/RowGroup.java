@@ -1,0 +1,6 @@
+package io.nyala.parquet.footer;
+
+import java.util.List;
+
+/** @param chunks indexed by FileColumn.Supported.chunkIndex */
+public record RowGroup(int rowCount, List<ColumnChunk> chunks) {}

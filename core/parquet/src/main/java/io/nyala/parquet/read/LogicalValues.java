@@ -1,0 +1,135 @@
+package io.nyala.parquet.read;
+
+import static io.nyala.parquet.ParquetFormatException.checkFormat;
+
+import io.nyala.parquet.ParquetFormatException;
+import io.nyala.parquet.encoding.LittleEndian;
+import io.nyala.parquet.footer.FileColumn.ScalarType;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Int128Vector;
+import io.nyala.vector.Interval;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.PhysicalType;
+import io.nyala.vector.VectorBuilder;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.function.Function;
+
+/** Turns physical values without NULLs into the vector encoding of the file column's own SQL type. */
+final class LogicalValues {
+    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+    private static final int MAX_DECIMAL_BYTES = 512;
+
+    private LogicalValues() {}
+
+    /** May modify physical, which must be a new vector. */
+    static FlatVector decodeValues(ScalarType scalar, FlatVector physical) {
+        DataType type = scalar.type();
+        return switch (scalar.format()) {
+            case NATIVE -> physical;
+            case UNSIGNED_32, MILLISECONDS, NANOSECONDS -> scaleIntegers(scalar, (LongVector) physical);
+            case UNSIGNED_64 ->
+                new Int128Vector(((LongVector) physical).values(), new long[physical.size()], null, physical.size());
+            case INT96_TIMESTAMP -> decodeInt96((BytesVector) physical);
+            case BINARY_DECIMAL ->
+                type.isFixedNumeric()
+                        ? decodeFixedDecimals(type, (BytesVector) physical)
+                        : boxValues(type, physical, bytes -> decodeWideDecimal(bytes, scalar.decimalScale()));
+            case FLOAT_16 -> boxValues(type, physical, bytes -> (double) Float.float16ToFloat(bytes.getShort()));
+            case UUID -> boxValues(type, physical, LogicalValues::decodeUuid);
+            case INTERVAL_12 ->
+                boxValues(
+                        type,
+                        physical,
+                        bytes -> new Interval(
+                                bytes.getInt(), bytes.getInt(), Integer.toUnsignedLong(bytes.getInt()) * 1000));
+            case INTERVAL_16 ->
+                boxValues(type, physical, bytes -> new Interval(bytes.getInt(), bytes.getInt(), bytes.getLong()));
+            case NUMERIC_TEXT ->
+                boxValues(
+                        type,
+                        physical,
+                        bytes -> new BigDecimal(
+                                StandardCharsets.US_ASCII.decode(bytes).toString()));
+            case ALWAYS_NULL -> throw new ParquetFormatException("a column of the NULL type has a value");
+        };
+    }
+
+    private static LongVector scaleIntegers(ScalarType scalar, LongVector vector) {
+        long[] values = vector.values();
+        switch (scalar.format()) {
+            case UNSIGNED_32 -> Arrays.setAll(values, row -> values[row] & 0xFFFF_FFFFL);
+            case MILLISECONDS -> Arrays.setAll(values, row -> Math.multiplyExact(values[row], 1000));
+            default -> Arrays.setAll(values, row -> Math.floorDiv(values[row], 1000));
+        }
+        return vector;
+    }
+
+    private static LongVector decodeInt96(BytesVector vector) {
+        long[] values = new long[vector.size()];
+        for (int row = 0; row < values.length; row++) {
+            long nanosOfDay = LittleEndian.getLong(vector.data(), vector.starts()[row]);
+            long day = LittleEndian.getInt(vector.data(), vector.starts()[row] + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+            values[row] =
+                    Math.addExact(Math.multiplyExact(day, Interval.MICROS_PER_DAY), Math.floorDiv(nanosOfDay, 1000));
+        }
+        return new LongVector(values, null, values.length);
+    }
+
+    private static FlatVector decodeFixedDecimals(DataType type, BytesVector vector) {
+        byte[] data = vector.data();
+        long[] lows = new long[vector.size()];
+        long[] highs = new long[vector.size()];
+        boolean needsHigh = false;
+        for (int row = 0; row < lows.length; row++) {
+            int start = vector.starts()[row];
+            int length = vector.lengths()[row];
+            long high = length > 0 ? data[start] >> 7 : 0;
+            long low = high;
+            if (length == 2 * Long.BYTES) {
+                high = Long.reverseBytes(LittleEndian.getLong(data, start));
+                low = Long.reverseBytes(LittleEndian.getLong(data, start + Long.BYTES));
+            } else {
+                for (int index = start; index < start + length; index++) {
+                    checkFormat(high >> 55 == high >> 63, "a DECIMAL exceeds its precision");
+                    high = high << 8 | low >>> 56;
+                    low = low << 8 | (data[index] & 0xFF);
+                }
+            }
+            lows[row] = low;
+            highs[row] = high;
+            needsHigh |= high != low >> 63;
+        }
+        if (type.getPhysicalType() == PhysicalType.INT128) {
+            return new Int128Vector(lows, needsHigh ? highs : null, null, lows.length);
+        }
+        checkFormat(!needsHigh, "a DECIMAL exceeds its precision");
+        return new LongVector(lows, null, lows.length);
+    }
+
+    private static BigDecimal decodeWideDecimal(ByteBuffer bytes, int scale) {
+        checkFormat(bytes.remaining() <= MAX_DECIMAL_BYTES, "a DECIMAL exceeds its precision");
+        return new BigDecimal(new BigInteger(bytes.array(), bytes.position(), bytes.remaining()), scale);
+    }
+
+    private static String decodeUuid(ByteBuffer bytes) {
+        return new UUID(Long.reverseBytes(bytes.getLong()), Long.reverseBytes(bytes.getLong())).toString();
+    }
+
+    /** decoder receives the bytes of one value in little-endian order. */
+    private static FlatVector boxValues(DataType type, FlatVector physical, Function<ByteBuffer, Object> decoder) {
+        BytesVector vector = (BytesVector) physical;
+        VectorBuilder builder = VectorBuilder.create(type, vector.size());
+        for (int row = 0; row < vector.size(); row++) {
+            builder.appendValue(
+                    decoder.apply(LittleEndian.wrapBytes(vector.data(), vector.starts()[row], vector.lengths()[row])));
+        }
+        return builder.build();
+    }
+}

@@ -1,0 +1,120 @@
+package io.nyala.parquet.read;
+
+import static io.nyala.parquet.ParquetFormatException.checkFormat;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.parquet.ParquetFormatException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.zip.GZIPInputStream;
+import net.jpountz.lz4.LZ4Factory;
+import org.apache.parquet.format.CompressionCodec;
+import org.brotli.dec.BrotliInputStream;
+import org.xerial.snappy.Snappy;
+
+/** The compression codecs. */
+final class PageDecompressor {
+    private static final int HADOOP_HEADER_BYTES = 8;
+
+    /** Grows to the greatest number of threads that ever decompressed at once. A new context costs more than a page. */
+    private static final Queue<ZstdDecompressCtx> ZSTD_CONTEXTS = new ConcurrentLinkedQueue<>();
+
+    private PageDecompressor() {}
+
+    /** A range of an array. */
+    record Range(byte[] bytes, int start, int length) {
+        Range skipBytes(int count) {
+            return new Range(bytes, start + count, length - count);
+        }
+    }
+
+    /** Fills target exactly. */
+    static void decompressPage(CompressionCodec codec, Range source, Range target) {
+        try {
+            int length = switch (codec) {
+                case UNCOMPRESSED -> copyBytes(source, target);
+                case SNAPPY -> decompressSnappy(source, target);
+                case ZSTD -> decompressZstd(source, target);
+                case LZ4_RAW -> decompressLz4(source, target);
+                case LZ4 -> decompressDeprecatedLz4(source, target);
+                case GZIP -> readStream(new GZIPInputStream(openStream(source), 8192), target);
+                case BROTLI -> readStream(new BrotliInputStream(openStream(source)), target);
+                case LZO ->
+                    throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "LZO compression in Parquet files is not supported");
+            };
+            checkFormat(length == target.length, "a page's size differs from the size in its header");
+        } catch (NyalaException e) {
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            throw new ParquetFormatException("a page is not valid " + codec + " data", e);
+        }
+    }
+
+    private static int copyBytes(Range source, Range target) {
+        System.arraycopy(
+                source.bytes, source.start, target.bytes, target.start, Math.min(source.length, target.length));
+        return source.length;
+    }
+
+    private static int decompressSnappy(Range source, Range target) throws IOException {
+        // The native code does not check the size of its output array.
+        int length = Snappy.uncompressedLength(source.bytes, source.start, source.length);
+        return length == target.length
+                ? Snappy.uncompress(source.bytes, source.start, source.length, target.bytes, target.start)
+                : length;
+    }
+
+    private static int decompressZstd(Range source, Range target) {
+        ZstdDecompressCtx context = ZSTD_CONTEXTS.poll();
+        context = context == null ? new ZstdDecompressCtx() : context;
+        try {
+            return context.decompressByteArray(
+                    target.bytes, target.start, target.length, source.bytes, source.start, source.length);
+        } finally {
+            ZSTD_CONTEXTS.add(context);
+        }
+    }
+
+    private static int decompressLz4(Range source, Range target) {
+        return LZ4Factory.fastestInstance()
+                .safeDecompressor()
+                .decompress(source.bytes, source.start, source.length, target.bytes, target.start, target.length);
+    }
+
+    /** Writers used this codec both for raw blocks and for Hadoop's frames, each of which starts with its two sizes. */
+    private static int decompressDeprecatedLz4(Range source, Range target) {
+        ByteBuffer sizes = ByteBuffer.wrap(source.bytes);
+        Range input = source;
+        Range output = target;
+        while (input.length >= HADOOP_HEADER_BYTES) {
+            int outputLength = sizes.getInt(input.start);
+            int inputLength = sizes.getInt(input.start + Integer.BYTES);
+            if (Integer.compareUnsigned(outputLength, output.length) > 0
+                    || Integer.compareUnsigned(inputLength, input.length - HADOOP_HEADER_BYTES) > 0) {
+                break;
+            }
+            output = output.skipBytes(
+                    decompressLz4(new Range(input.bytes, input.start + HADOOP_HEADER_BYTES, inputLength), output));
+            input = input.skipBytes(HADOOP_HEADER_BYTES + inputLength);
+        }
+        return input.length == 0 ? target.length - output.length : decompressLz4(source, target);
+    }
+
+    private static InputStream openStream(Range source) {
+        return new ByteArrayInputStream(source.bytes, source.start, source.length);
+    }
+
+    private static int readStream(InputStream stream, Range target) throws IOException {
+        try (stream) {
+            int length = stream.readNBytes(target.bytes, target.start, target.length);
+            return stream.read() < 0 ? length : -1;
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package io.nyala.parquet.read;
+
+import static io.nyala.parquet.ParquetFormatException.checkFormat;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.parquet.ByteWindow;
+import io.nyala.parquet.ParquetFormatException;
+import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.encoding.ByteCursor;
+import io.nyala.parquet.encoding.DictionaryIdDecoder;
+import io.nyala.parquet.encoding.HybridDecoder;
+import io.nyala.parquet.encoding.ValueDecoder;
+import io.nyala.parquet.encoding.ValueDecoders;
+import io.nyala.parquet.footer.ColumnChunk;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.ThriftReader;
+import io.nyala.parquet.read.PageDecompressor.Range;
+import io.nyala.vector.FlatVector;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.jspecify.annotations.Nullable;
+
+/** Walks through the pages of one column chunk, and reads and decompresses only those that are asked for. */
+final class PageReader {
+    private static final int MAX_PAGE_BYTES = 512 << 20;
+    private static final int MAX_HEADER_BYTES = 16 << 20;
+    private static final int USUAL_HEADER_BYTES = 512;
+
+    /** The rest of a chunk is read at once if it is at most this long. */
+    private static final int SINGLE_READ_BYTES = 128 * 1024;
+
+    /** The decoders of a data page. Those of the levels are unused if the column has no such levels. */
+    record DataPage(HybridDecoder repetitionLevels, HybridDecoder definitionLevels, ValueDecoder values) {}
+
+    private final FileColumn.Supported column;
+    private final ValueConverter converter;
+    private final ReadBuffers buffers;
+    private final ParquetInput input;
+    private final ColumnChunk chunk;
+    private final boolean verifiesCrc;
+    private PageHeader header = new PageHeader();
+    private long bodyPosition;
+    private @Nullable FlatVector dictionary;
+
+    PageReader(
+            FileColumn.Supported column,
+            ValueConverter converter,
+            ReadBuffers buffers,
+            ParquetInput input,
+            ColumnChunk chunk,
+            boolean verifiesCrc) {
+        this.column = column;
+        this.converter = converter;
+        this.buffers = buffers;
+        this.input = input;
+        this.chunk = chunk;
+        this.verifiesCrc = verifiesCrc;
+        bodyPosition = chunk.position();
+        buffers.window.clearRange();
+    }
+
+    boolean hasNextPage() {
+        return bodyPosition + header.getCompressed_page_size() < chunk.position() + chunk.length();
+    }
+
+    /** Moves to the next data page, and returns its value count including NULLs. */
+    int advancePage() {
+        while (true) {
+            checkFormat(hasNextPage(), "a column has fewer rows than its row group");
+            readHeader();
+            if (header.getType() == PageType.DICTIONARY_PAGE) {
+                readDictionary();
+            } else if (header.getType() != PageType.INDEX_PAGE) {
+                boolean isVersion2 = header.getType() == PageType.DATA_PAGE_V2;
+                checkFormat(
+                        isVersion2 ? header.isSetData_page_header_v2() : header.isSetData_page_header(),
+                        "a data page lacks its header");
+                int valueCount = isVersion2
+                        ? header.getData_page_header_v2().getNum_values()
+                        : header.getData_page_header().getNum_values();
+                checkFormat(valueCount >= 0, "a page has a negative value count");
+                return valueCount;
+            }
+        }
+    }
+
+    /** Decompresses the current page. The result is valid until the next call. */
+    DataPage loadPage() {
+        int repetitionWidth = column.isList() ? 1 : 0;
+        int definitionWidth = Integer.SIZE - Integer.numberOfLeadingZeros(column.valueLevel());
+        if (header.getType() == PageType.DATA_PAGE_V2) {
+            DataPageHeaderV2 page = header.getData_page_header_v2();
+            int repetitionBytes = page.getRepetition_levels_byte_length();
+            int definitionBytes = page.getDefinition_levels_byte_length();
+            CompressionCodec codec = page.isIs_compressed() ? chunk.codec() : CompressionCodec.UNCOMPRESSED;
+            ByteCursor body = readBody(codec, (long) repetitionBytes + definitionBytes, page.getEncoding());
+            return new DataPage(
+                    new HybridDecoder(body.readSection(repetitionBytes), repetitionWidth),
+                    new HybridDecoder(body.readSection(definitionBytes), definitionWidth),
+                    createDecoder(page.getEncoding(), body, page.getNum_values()));
+        }
+        DataPageHeader page = header.getData_page_header();
+        ByteCursor body = readBody(chunk.codec(), 0, page.getEncoding());
+        return new DataPage(
+                readLevels(body, repetitionWidth, page.getRepetition_level_encoding()),
+                readLevels(body, definitionWidth, page.getDefinition_level_encoding()),
+                createDecoder(page.getEncoding(), body, page.getNum_values()));
+    }
+
+    private static HybridDecoder readLevels(ByteCursor body, int bitWidth, Encoding encoding) {
+        if (bitWidth > 0 && encoding != Encoding.RLE) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "Parquet levels in encoding " + encoding + " are not supported");
+        }
+        return new HybridDecoder(bitWidth == 0 ? body.readSection(0) : body.readPrefixedSection(), bitWidth);
+    }
+
+    private ValueDecoder createDecoder(Encoding encoding, ByteCursor body, int maxCount) {
+        if (!usesDictionary(encoding)) {
+            return new ConvertingDecoder(createPhysicalDecoder(encoding, body, maxCount), converter);
+        }
+        return new DictionaryIdDecoder(body, dictionary == null ? converter.createEmptyVector() : dictionary);
+    }
+
+    private ValueDecoder createPhysicalDecoder(Encoding encoding, ByteCursor body, int maxCount) {
+        return ValueDecoders.createDecoder(
+                encoding, column.scalar().physicalType(), column.scalar().valueBytes(), body, maxCount);
+    }
+
+    private static boolean usesDictionary(Encoding encoding) {
+        return encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
+    }
+
+    private void readDictionary() {
+        checkFormat(header.isSetDictionary_page_header(), "a dictionary page lacks its header");
+        int count = header.getDictionary_page_header().getNum_values();
+        int minValueBytes = Math.max(1, column.scalar().valueBytes());
+        checkFormat(
+                count >= 0 && count <= header.getUncompressed_page_size() / minValueBytes + 1,
+                "a dictionary has more values than bytes");
+        ByteCursor body = readBody(chunk.codec(), 0, Encoding.PLAIN);
+        dictionary = converter.convertValues(createPhysicalDecoder(Encoding.PLAIN, body, count)
+                .readValues(count)
+                .toFlat());
+    }
+
+    /** @param levelBytes the length of the uncompressed prefix */
+    private ByteCursor readBody(CompressionCodec codec, long levelBytes, Encoding encoding) {
+        int sourceLength = header.getCompressed_page_size();
+        int targetLength = header.getUncompressed_page_size();
+        checkFormat(
+                levelBytes >= 0 && levelBytes <= Math.min(sourceLength, targetLength),
+                "a page's levels exceed the page");
+        Range source = new Range(buffers.window.getBytes(), 0, 0);
+        source = sourceLength == 0 ? source : loadRange(bodyPosition, sourceLength);
+        if (verifiesCrc && header.isSetCrc()) {
+            CRC32 crc = new CRC32();
+            crc.update(source.bytes(), source.start(), sourceLength);
+            checkFormat((int) crc.getValue() == header.getCrc(), "a page does not match its CRC");
+        }
+        // Text vectors refer to the page's array, so that array cannot be reused.
+        boolean isRetained = converter.retainsBytes() && !usesDictionary(encoding);
+        int paddedLength = targetLength + ByteCursor.PADDING_BYTES;
+        byte[] bytes = isRetained ? new byte[paddedLength] : buffers.getPageBytes(paddedLength);
+        System.arraycopy(source.bytes(), source.start(), bytes, 0, (int) levelBytes);
+        if (targetLength > levelBytes) {
+            PageDecompressor.decompressPage(
+                    codec, source.skipBytes((int) levelBytes), new Range(bytes, 0, targetLength).skipBytes((int)
+                                    levelBytes));
+        }
+        return new ByteCursor(bytes, 0, targetLength);
+    }
+
+    private void readHeader() {
+        long position = bodyPosition + header.getCompressed_page_size();
+        long remainingBytes = chunk.position() + chunk.length() - position;
+        int maxLength = (int) Math.min(remainingBytes, MAX_HEADER_BYTES);
+        int headerLength;
+        try {
+            headerLength = parseHeader(position, Math.min(maxLength, USUAL_HEADER_BYTES));
+        } catch (ParquetFormatException e) {
+            // A header can hold statistics of any length.
+            headerLength = parseHeader(position, maxLength);
+        }
+        bodyPosition = position + headerLength;
+        int sourceLength = header.getCompressed_page_size();
+        int targetLength = header.getUncompressed_page_size();
+        checkFormat(
+                sourceLength >= 0 && targetLength >= 0 && sourceLength <= remainingBytes - headerLength,
+                "a page extends past its column chunk");
+        checkFormat(Math.max(sourceLength, targetLength) <= MAX_PAGE_BYTES, "a page exceeds 512 MiB");
+    }
+
+    private int parseHeader(long position, int length) {
+        Range range = loadRange(position, length);
+        header = new PageHeader();
+        return ThriftReader.parseStructure(header, range.bytes(), range.start(), length);
+    }
+
+    /** Reads ahead far enough to cover the header of the next page. */
+    private Range loadRange(long position, int length) {
+        ByteWindow window = buffers.window;
+        if (!window.containsRange(position, length)) {
+            long remainingBytes = chunk.position() + chunk.length() - position;
+            long readLength = remainingBytes <= SINGLE_READ_BYTES
+                    ? remainingBytes
+                    : Math.min(remainingBytes, length + USUAL_HEADER_BYTES);
+            input.loadWindow(window, position, (int) readLength);
+            buffers.readByteCount += readLength;
+        }
+        return new Range(window.getBytes(), window.getIndex(position), length);
+    }
+}

@@ -1,0 +1,148 @@
+package io.nyala.parquet.read;
+
+import com.google.protobuf.ByteString;
+import io.nyala.parquet.ByteWindow;
+import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.encoding.ByteCursor;
+import io.nyala.parquet.encoding.ValueDecoders;
+import io.nyala.parquet.footer.ColumnChunk;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FileColumn.ScalarType;
+import io.nyala.parquet.footer.ThriftReader;
+import io.nyala.parquet.footer.ValueFormat;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.PhysicalType;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.Values;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.PageLocation;
+import org.jspecify.annotations.Nullable;
+
+/** Interprets the statistics of one column. Whatever is ambiguous or inconsistent counts as unknown. */
+final class StatisticsReader {
+    /** The other formats have no defined order, or one that some writers implemented wrongly. */
+    private static final Set<ValueFormat> ORDERED_FORMATS = EnumSet.of(
+            ValueFormat.NATIVE,
+            ValueFormat.UNSIGNED_32,
+            ValueFormat.UNSIGNED_64,
+            ValueFormat.MILLISECONDS,
+            ValueFormat.NANOSECONDS);
+
+    private final FileColumn.Supported column;
+    private final DataType type;
+    private final ValueConverter converter;
+
+    StatisticsReader(FileColumn.Supported column, DataType type, ValueConverter converter) {
+        this.column = column;
+        this.type = type;
+        this.converter = converter;
+    }
+
+    ValueBounds getChunkBounds(ColumnChunk chunk, int rowCount) {
+        if (column.isList()) {
+            return ValueBounds.UNKNOWN;
+        }
+        if (chunk.nullCount() == rowCount && chunk.minimum() == null) {
+            return ValueBounds.ONLY_NULL;
+        }
+        return createBounds(chunk.minimum(), chunk.maximum(), chunk.nullCount());
+    }
+
+    /** Returns an empty list if the chunk has no consistent page index. */
+    List<ValueBounds.OfPage> readPageBounds(ParquetInput input, ColumnChunk chunk, int rowCount) {
+        if (column.isList() || chunk.columnIndexLength() == 0) {
+            return List.of();
+        }
+        ByteWindow window = new ByteWindow();
+        OffsetIndex offsets = new OffsetIndex();
+        input.loadWindow(window, chunk.offsetIndexPosition(), chunk.offsetIndexLength());
+        ThriftReader.parseStructure(
+                offsets, window.getBytes(), window.getIndex(chunk.offsetIndexPosition()), chunk.offsetIndexLength());
+        if (!window.containsRange(chunk.columnIndexPosition(), chunk.columnIndexLength())) {
+            input.loadWindow(window, chunk.columnIndexPosition(), chunk.columnIndexLength());
+        }
+        ColumnIndex index = new ColumnIndex();
+        ThriftReader.parseStructure(
+                index, window.getBytes(), window.getIndex(chunk.columnIndexPosition()), chunk.columnIndexLength());
+        return combineIndexes(index, offsets.getPage_locations(), rowCount);
+    }
+
+    private List<ValueBounds.OfPage> combineIndexes(ColumnIndex index, List<PageLocation> locations, int rowCount) {
+        int pageCount = locations.size();
+        if (index.getNull_pagesSize() != pageCount
+                || index.getMin_valuesSize() != pageCount
+                || index.getMax_valuesSize() != pageCount) {
+            return List.of();
+        }
+        List<ValueBounds.OfPage> pages = new ArrayList<>();
+        for (int page = 0; page < pageCount; page++) {
+            long firstRow = locations.get(page).getFirst_row_index();
+            long endRow = page + 1 < pageCount ? locations.get(page + 1).getFirst_row_index() : rowCount;
+            if ((page == 0 && firstRow != 0) || endRow < firstRow || endRow > rowCount) {
+                return List.of();
+            }
+            long nullCount = index.getNull_countsSize() == pageCount
+                    ? index.getNull_counts().get(page)
+                    : -1;
+            ValueBounds bounds;
+            if (index.getNull_pages().get(page)) {
+                // parquet-java also sets this flag, with a negative count, on pages for which it has no statistics.
+                bounds = nullCount == endRow - firstRow ? ValueBounds.ONLY_NULL : ValueBounds.UNKNOWN;
+            } else {
+                bounds = createBounds(
+                        copyBytes(index.getMin_values().get(page)),
+                        copyBytes(index.getMax_values().get(page)),
+                        nullCount);
+            }
+            pages.add(new ValueBounds.OfPage((int) firstRow, (int) endRow, bounds));
+        }
+        return pages;
+    }
+
+    private ValueBounds createBounds(byte @Nullable [] minimumBytes, byte @Nullable [] maximumBytes, long nullCount) {
+        Object minimum = decodeBound(minimumBytes);
+        Object maximum = decodeBound(maximumBytes);
+        if (minimum == null || maximum == null || Values.compareValues(minimum, maximum) > 0) {
+            return new ValueBounds(null, null, nullCount != 0, true);
+        }
+        // Float bounds leave out NaN, which SQL orders above every number.
+        boolean isFloat = column.scalar().type().kind().isFloatingPoint();
+        return new ValueBounds(minimum, isFloat ? null : maximum, nullCount != 0, true);
+    }
+
+    private @Nullable Object decodeBound(byte @Nullable [] bytes) {
+        ScalarType scalar = column.scalar();
+        if (bytes == null || !ORDERED_FORMATS.contains(scalar.format()) || type.kind() == TypeKind.CHAR) {
+            return null;
+        } else if (type.getPhysicalType() == PhysicalType.BYTES) {
+            return ByteString.copyFrom(bytes);
+        } else if (bytes.length != Math.max(1, scalar.valueBytes())) {
+            return null;
+        }
+        ByteCursor input =
+                new ByteCursor(Arrays.copyOf(bytes, bytes.length + ByteCursor.PADDING_BYTES), 0, bytes.length);
+        FlatVector physical = ValueDecoders.createDecoder(Encoding.PLAIN, scalar.physicalType(), bytes.length, input, 1)
+                .readValues(1)
+                .toFlat();
+        try {
+            Object value = converter.convertValues(physical).getValue(type, 0);
+            return value instanceof Double number && number.isNaN() ? null : value;
+        } catch (ArithmeticException e) {
+            // A bound need not be a value of the column, so it may overflow the table's type.
+            return null;
+        }
+    }
+
+    private static byte[] copyBytes(ByteBuffer buffer) {
+        return ByteString.copyFrom(buffer.duplicate()).toByteArray();
+    }
+}

@@ -1,0 +1,19 @@
+package io.nyala.parquet.read;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What statistics prove about a range of rows of one column. Bounds are inclusive boxed values of the table's type,
+ * except that text is a ByteString of UTF-8, since a truncated bound need not be valid text.
+ *
+ * @param minimum null if unknown
+ * @param maximum null if unknown
+ */
+public record ValueBounds(
+        @Nullable Object minimum, @Nullable Object maximum, boolean mayHaveNull, boolean mayHaveValue) {
+    public static final ValueBounds UNKNOWN = new ValueBounds(null, null, true, true);
+    public static final ValueBounds ONLY_NULL = new ValueBounds(null, null, true, false);
+
+    /** The bounds of the rows firstRow to endRow - 1 of a row group. */
+    public record OfPage(int firstRow, int endRow, ValueBounds bounds) {}
+}

@@ -1,0 +1,103 @@
+package io.nyala.execution.scan;
+
+import io.nyala.parquet.ParquetFormatException;
+import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FileSchema;
+import io.nyala.parquet.footer.RowGroup;
+import io.nyala.parquet.read.ColumnReader;
+import io.nyala.parquet.read.ValueBounds;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Vector;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One scan column in the current file: a stored column, a partition value, or NULL if the file predates the column. */
+final class ColumnSource {
+    private final ScanColumn column;
+    private final DataType type;
+
+    /** Kept from file to file with its buffers, for as long as the files store the column alike. */
+    private @Nullable ColumnReader reader;
+
+    private @Nullable FileColumn readerColumn;
+
+    /** Null if the column is stored. */
+    private @Nullable FlatVector constant;
+
+    private @Nullable Object constantValue;
+    private long formerReadByteCount;
+
+    ColumnSource(ScanColumn column) {
+        this.column = column;
+        this.type = column.column().type();
+    }
+
+    /** @param schema null only for a partition key column */
+    void openFile(ScanSplit split, @Nullable FileSchema schema) {
+        if (column.partitionKeyIndex() >= 0) {
+            setConstant(split.file().partitionValues().get(column.partitionKeyIndex()));
+            return;
+        }
+        String name = split.mapping().findName(column.tableColumnId());
+        if (name == null) {
+            setConstant(null);
+            return;
+        }
+        if (!(Objects.requireNonNull(schema).findColumn(name) instanceof FileColumn.Supported stored)) {
+            throw new ParquetFormatException("it has no column \"" + name + "\"");
+        }
+        constant = null;
+        if (stored != readerColumn && !stored.equals(readerColumn)) {
+            formerReadByteCount = getReadByteCount();
+            reader = new ColumnReader(stored, type);
+            readerColumn = stored;
+        }
+    }
+
+    ValueBounds getBounds(RowGroup rowGroup) {
+        if (constant == null) {
+            return getReader().getBounds(rowGroup);
+        }
+        return constantValue == null ? ValueBounds.ONLY_NULL : ValueBounds.UNKNOWN;
+    }
+
+    List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {
+        return constant == null ? getReader().readPageBounds(input, rowGroup) : List.of();
+    }
+
+    void openRowGroup(ParquetInput input, RowGroup rowGroup) {
+        if (constant == null) {
+            getReader().openRowGroup(input, rowGroup, false);
+        }
+    }
+
+    Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
+        return constant == null
+                ? getReader().readRows(firstRow, selectedRows, selectedCount)
+                : new ConstantVector(constant, selectedCount);
+    }
+
+    long getReadByteCount() {
+        return formerReadByteCount + (reader == null ? 0 : reader.getReadByteCount());
+    }
+
+    long getRetainedBytes() {
+        return reader == null ? 0 : reader.getRetainedBytes();
+    }
+
+    private void setConstant(@Nullable Object value) {
+        if (constant == null || !Objects.equals(value, constantValue)) {
+            constant = ConstantVector.of(type, value, 1).value();
+            constantValue = value;
+        }
+    }
+
+    private ColumnReader getReader() {
+        return Objects.requireNonNull(reader);
+    }
+}

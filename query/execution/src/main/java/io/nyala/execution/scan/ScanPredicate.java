@@ -1,0 +1,30 @@
+package io.nyala.execution.scan;
+
+import io.nyala.execution.filter.RuntimeFilter;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.ExpressionCompiler;
+import io.nyala.function.RowFilter;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part of a scan's filter that is evaluated as one step.
+ *
+ * @param columnIndexes the scan columns that it reads
+ * @param condition what every accepted row satisfies, for pruning by statistics
+ * @param runtimeFilter if present, tests rows in place of condition, and may be ignored
+ * @param isReorderable whether it can never raise an error, and may therefore run ahead of other predicates
+ */
+record ScanPredicate(
+        int[] columnIndexes, Expression condition, @Nullable RuntimeFilter runtimeFilter, boolean isReorderable) {
+    RowFilter compileFilter(List<Column> columns, EvaluationContext context) {
+        RuntimeFilter filter = runtimeFilter;
+        if (filter == null) {
+            return ExpressionCompiler.compileFilter(condition, columns, context);
+        }
+        return (batch, rows, rowCount, selectedRows) ->
+                filter.filterRows(batch.getColumn(columnIndexes[0]), rows, rowCount, selectedRows);
+    }
+}

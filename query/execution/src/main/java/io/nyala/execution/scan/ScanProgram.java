@@ -1,0 +1,121 @@
+package io.nyala.execution.scan;
+
+import io.nyala.execution.filter.ColumnFilter;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A scan's columns and its filter, split into predicates on partition values and on rows. Immutable. */
+final class ScanProgram {
+    final List<ScanColumn> scanColumns;
+    final List<Column> columns;
+    final int[] outputIndexes;
+
+    /** The reorderable ones come first. */
+    final List<ScanPredicate> rowPredicates = new ArrayList<>();
+
+    private final List<ScanPredicate> partitionPredicates = new ArrayList<>();
+
+    ScanProgram(TableScan scan, List<ColumnFilter> filters) {
+        scanColumns = scan.columns();
+        columns = scanColumns.stream().map(ScanColumn::column).toList();
+        outputIndexes = scan.outputs().stream().mapToInt(columns::indexOf).toArray();
+        Map<Set<Column>, List<Expression>> reorderableByColumns = new LinkedHashMap<>();
+        List<Expression> orderedConjuncts = new ArrayList<>();
+        for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
+            if (isErrorFree(conjunct)) {
+                reorderableByColumns
+                        .computeIfAbsent(Expressions.getColumns(conjunct), _ -> new ArrayList<>())
+                        .add(conjunct);
+            } else {
+                orderedConjuncts.add(conjunct);
+            }
+        }
+        reorderableByColumns.values().forEach(conjuncts -> addCondition(Expressions.combineConjuncts(conjuncts), true));
+        for (ColumnFilter filter : filters) {
+            int[] indexes = {columns.indexOf(filter.column())};
+            addPredicate(new ScanPredicate(indexes, createRangeCondition(filter), filter.filter(), true));
+        }
+        orderedConjuncts.forEach(conjunct -> addCondition(conjunct, false));
+    }
+
+    boolean isPartitionKey(int columnIndex) {
+        return scanColumns.get(columnIndex).partitionKeyIndex() >= 0;
+    }
+
+    /** Returns the splits whose partition values pass. Their rows need no further test against those predicates. */
+    List<ScanSplit> selectSplits(List<ScanSplit> splits, EvaluationContext context) {
+        if (partitionPredicates.isEmpty() || splits.isEmpty()) {
+            return splits;
+        }
+        Vector[] keys = new Vector[columns.size()];
+        for (int index = 0; index < keys.length; index++) {
+            if (isPartitionKey(index)) {
+                int keyIndex = scanColumns.get(index).partitionKeyIndex();
+                VectorBuilder builder = VectorBuilder.create(columns.get(index).type(), splits.size());
+                splits.forEach(split ->
+                        builder.appendValue(split.file().partitionValues().get(keyIndex)));
+                keys[index] = builder.build();
+            }
+        }
+        Batch batch = new Batch(keys, splits.size());
+        int[] rows = Arrays.copyOf(RowRanges.getSequence(splits.size()), splits.size());
+        int rowCount = rows.length;
+        for (ScanPredicate predicate : partitionPredicates) {
+            rowCount = rowCount == 0
+                    ? 0
+                    : predicate.compileFilter(columns, context).filterRows(batch, rows, rowCount, rows);
+        }
+        return Arrays.stream(rows, 0, rowCount).mapToObj(splits::get).toList();
+    }
+
+    private void addCondition(Expression condition, boolean isReorderable) {
+        int[] indexes = Expressions.getColumns(condition).stream()
+                .mapToInt(columns::indexOf)
+                .toArray();
+        addPredicate(new ScanPredicate(indexes, condition, null, isReorderable));
+    }
+
+    private void addPredicate(ScanPredicate predicate) {
+        boolean isPerPartition = Arrays.stream(predicate.columnIndexes()).allMatch(this::isPartitionKey)
+                && (predicate.isReorderable() || !FunctionRegistry.isVolatile(predicate.condition()));
+        (isPerPartition ? partitionPredicates : rowPredicates).add(predicate);
+    }
+
+    private static boolean isErrorFree(Expression expression) {
+        return switch (expression) {
+            case Column _, Literal _ -> true;
+            case Expression.Condition _ -> expression.getChildren().stream().allMatch(ScanProgram::isErrorFree);
+            default -> false;
+        };
+    }
+
+    private static Expression createRangeCondition(ColumnFilter filter) {
+        Column column = filter.column();
+        Object minimum = filter.filter().getMinimum();
+        Object maximum = filter.filter().getMaximum();
+        if (minimum == null || maximum == null) {
+            return new Expression.Not(new Expression.IsNull(column));
+        }
+        return new Expression.And(List.of(
+                new Comparison(ComparisonOperator.GREATER_OR_EQUAL, column, new Literal(minimum, column.type())),
+                new Comparison(ComparisonOperator.LESS_OR_EQUAL, column, new Literal(maximum, column.type()))));
+    }
+}

@@ -1,0 +1,92 @@
+package io.nyala.execution.scan;
+
+import io.nyala.execution.pipeline.OperatorContext;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.storage.FileStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one scan on this worker, handed to its instances in pieces of about one row group. */
+final class ScanQueue implements SourceFactory {
+    private static final long PIECE_ROW_COUNT = BatchFileWriter.ROW_GROUP_ROW_COUNT;
+    private static final long ROWS_PER_INSTANCE = 50_000;
+
+    /** Opening a file takes as long as reading this many rows. */
+    private static final long FILE_COST_ROWS = 4_000;
+
+    private static final int PREFETCH_FILE_COUNT = 8;
+
+    /** The row groups of split that start at a row from firstRow to endRow - 1. */
+    record Piece(ScanSplit split, long firstRow, long endRow) {}
+
+    private final FileStore store;
+    private final ScanProgram program;
+    private final List<ScanSplit> splits;
+    private final OperatorContext context;
+    private final boolean readsFiles;
+    private int splitIndex;
+    private long nextRow;
+    private int prefetchIndex = 1;
+
+    ScanQueue(FileStore store, ScanProgram program, List<ScanSplit> allSplits, OperatorContext context) {
+        this.store = store;
+        this.program = program;
+        this.context = context;
+        splits = program.selectSplits(allSplits, context.getEvaluationContext());
+        readsFiles = program.scanColumns.stream().anyMatch(column -> column.partitionKeyIndex() < 0);
+        context.addToCounter("files", splits.size());
+        if (splits.size() < allSplits.size()) {
+            context.addToCounter("files pruned", allSplits.size() - splits.size());
+        }
+    }
+
+    @Override
+    public int getUsefulInstanceCount() {
+        long pieceCount = 0;
+        long costRows = 0;
+        for (ScanSplit split : splits) {
+            pieceCount += Math.ceilDiv(split.file().rowCount(), PIECE_ROW_COUNT);
+            costRows += split.file().rowCount() + FILE_COST_ROWS;
+        }
+        return Math.clamp(Math.min(pieceCount, costRows / ROWS_PER_INSTANCE), 1, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public Source createSource() {
+        return new ScanSource(this, store, program, context);
+    }
+
+    /** If false, the metadata's row counts and partition values are all that the scan needs. */
+    boolean readsFiles() {
+        return readsFiles;
+    }
+
+    synchronized @Nullable Piece takePiece() {
+        while (splitIndex < splits.size()
+                && nextRow >= splits.get(splitIndex).file().rowCount()) {
+            splitIndex++;
+            nextRow = 0;
+        }
+        if (splitIndex == splits.size()) {
+            return null;
+        }
+        prefetchFiles();
+        ScanSplit split = splits.get(splitIndex);
+        long firstRow = nextRow;
+        nextRow = Math.min(split.file().rowCount(), firstRow + PIECE_ROW_COUNT);
+        return new Piece(split, firstRow, nextRow);
+    }
+
+    private void prefetchFiles() {
+        for (;
+                readsFiles && prefetchIndex < Math.min(splits.size(), splitIndex + PREFETCH_FILE_COUNT);
+                prefetchIndex++) {
+            ScanSplit split = splits.get(prefetchIndex);
+            if (!split.remoteWorkerNames().isEmpty()) {
+                store.prefetchFile(split.file(), split.remoteWorkerNames());
+            }
+        }
+    }
+}
