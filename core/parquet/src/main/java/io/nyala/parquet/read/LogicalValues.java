@@ -115,7 +115,9 @@ final class LogicalValues {
 
     private static BigDecimal decodeWideDecimal(ByteBuffer bytes, int scale) {
         checkFormat(bytes.remaining() <= MAX_DECIMAL_BYTES, "a DECIMAL exceeds its precision");
-        return new BigDecimal(new BigInteger(bytes.array(), bytes.position(), bytes.remaining()), scale);
+        byte[] unscaled = new byte[bytes.remaining()];
+        bytes.get(unscaled);
+        return new BigDecimal(new BigInteger(unscaled), scale);
     }
 
     private static String decodeUuid(ByteBuffer bytes) {
