@@ -70,13 +70,23 @@ public final class RunReport {
                 .forEach((queryClass, queries) ->
                         printRow(output, queryClass.name().toLowerCase(Locale.ROOT), getLatencies(queries)));
         printRow(output, "all", getLatencies(measured));
-        output.printf(
-                "rate %.0f/s, %d queries, %d failed, %d wrong, p99 %.1f ms%n",
-                run.rate(),
-                run.queries().size(),
-                run.queries().stream().filter(query -> query.error() != null).count(),
-                listErrors().filter(AnswerChecker.WRONG_ANSWER::equals).count(),
-                getP99Millis());
+        output.println(formatSummary());
+    }
+
+    public long countWrongAnswers() {
+        return listErrors().filter(AnswerChecker.WRONG_ANSWER::equals).count();
+    }
+
+    public String formatSummary() {
+        return "rate %.0f/s, %d queries, %d failed, %d wrong, p99 %.1f ms"
+                .formatted(
+                        run.rate(),
+                        run.queries().size(),
+                        run.queries().stream()
+                                .filter(query -> query.error() != null)
+                                .count(),
+                        countWrongAnswers(),
+                        getP99Millis());
     }
 
     private Stream<String> listErrors() {

@@ -150,9 +150,10 @@ public final class WorkloadDriver {
     }
 
     private List<Arrival> drawArrivals() {
-        SplittableRandom random = new SplittableRandom(options.seed);
         List<Arrival> arrivals = new ArrayList<>();
         for (QueryClass queryClass : options.classes) {
+            // With one stream per class, runs of one seed send the same sequence of queries at any rate.
+            SplittableRandom random = new SplittableRandom(options.seed + queryClass.ordinal()).split();
             int burstSize = queryClass == QueryClass.DASHBOARD ? DASHBOARD_BURST_SIZE : 1;
             double meanGapSeconds = burstSize / (options.rate * queryClass.getShare());
             for (double seconds = meanGapSeconds * random.nextExponential();

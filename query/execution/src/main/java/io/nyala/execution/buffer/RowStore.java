@@ -30,7 +30,6 @@ public final class RowStore implements AutoCloseable {
     private final MemoryReservation reservation;
     private List<Batch> batches = new ArrayList<>();
     private int rowCount;
-    
 
     public RowStore(List<DataType> types, NodeContext context) {
         this.types = types;
@@ -50,7 +49,6 @@ public final class RowStore implements AutoCloseable {
             }
             batches.add(compactBatch);
             rowCount += batch.rowCount();
-            
         }
     }
 
@@ -133,7 +131,7 @@ public final class RowStore implements AutoCloseable {
     public synchronized void close() {
         batches = new ArrayList<>();
         rowCount = 0;
-        
+
         reservation.close();
     }
 

@@ -69,7 +69,8 @@ final class BlockingCompiler {
                 outputs);
     }
 
-    @SuppressWarnings("DoNotCallSuggester") static RowStream compileWindow(PipelineCompiler compiler, PlanNode.Window node, Demand demand) {
+    @SuppressWarnings("DoNotCallSuggester")
+    static RowStream compileWindow(PipelineCompiler compiler, PlanNode.Window node, Demand demand) {
         throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "window functions are not supported");
     }
 

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * join builds that are the same in every iteration. The last two are keyed by node identity.
  */
 record RecursionScope(
-        Map<Integer, RowStore> workTables,  IdentityHashMap<PlanNode, RowStore> storedRows,  IdentityHashMap<PlanNode, JoinTable> joinTables) {
+        Map<Integer, RowStore> workTables,
+        IdentityHashMap<PlanNode, RowStore> storedRows,
+        IdentityHashMap<PlanNode, JoinTable> joinTables) {
     static final RecursionScope NONE =
             new RecursionScope(new HashMap<>(), new IdentityHashMap<>(), new IdentityHashMap<>());
 
