@@ -1,5 +1,7 @@
 package io.nyala.analyzer;
 
+import io.nyala.function.ConstantFolder;
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.Query;
@@ -9,39 +11,52 @@ import io.nyala.vector.DataType;
 import java.util.List;
 
 /** Resolves names and types, and checks privileges. One instance serves one statement, on one thread. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Analyzer {
     private final AnalysisContext context;
+    private ParameterTypes parameters;
 
     public Analyzer(AnalysisContext context) {
         this.context = context;
+        this.parameters = new ParameterTypes(context.parameters());
     }
 
     /** Checks the SELECT privilege on every relation. No result column has the type UNKNOWN. */
     public AnalyzedQuery analyzeQuery(Query query) {
-        throw new UnsupportedOperationException(context.userName());
+        Scope scope = createScope();
+        QueryPlan plan = QueryAnalyzer.analyzeQuery(scope, query);
+        if (parameters.hasUntypedOutput()) {
+            parameters = new ParameterTypes(new Parameters.Declared(parameters.getTypes()));
+            return analyzeQuery(query);
+        }
+        return scope.state().createResult(plan);
     }
 
     /**
      * Returns one result column for each column of table, in its order and with exactly its type. Columns that
      * columnNames omits are NULL. The caller checks the INSERT privilege, and the write checks NOT NULL. If source is a
-     * plain VALUES list, the root is a Values node whose outputs are the result columns.
+     * VALUES list of constants, the root is a Values node whose outputs are the result columns.
      */
     public AnalyzedQuery analyzeInsertSource(TableMetadata table, List<String> columnNames, Query source) {
-        throw new UnsupportedOperationException();
+        Scope scope = createScope();
+        return scope.state().createResult(new InsertAnalyzer(scope, table, columnNames).analyzeSource(source));
     }
 
     /** Evaluates an expression without columns or subqueries, with an assignment cast to type. */
     public Literal evaluateConstant(SqlExpression expression, DataType type) {
-        throw new UnsupportedOperationException();
+        Expression value = ExpressionBinder.bindAsType(createScope(), expression, type, "the statement");
+        return new Literal(ConstantFolder.evaluateConstant(value, context.evaluationContext()), type);
     }
 
     /** Returns the parameter types after an analysis. A type that nothing determined is text. */
     public List<DataType> getParameterTypes() {
-        throw new UnsupportedOperationException();
+        return parameters.getTypes();
     }
 
     public static DataType resolveType(TypeName typeName) {
-        throw new UnsupportedOperationException();
+        return TypeResolver.resolveExactType(typeName);
+    }
+
+    private Scope createScope() {
+        return Scope.createRoot(new StatementState(context, parameters), List.of());
     }
 }

@@ -5,6 +5,7 @@ import static io.nyala.parser.ExpressionParser.parseExpression;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parser.Token.Kind;
+import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.ArrayConstructor;
 import io.nyala.parser.ast.SqlExpression.ArraySubquery;
@@ -53,14 +54,22 @@ final class PrimaryParser {
      * scalar subquery, and continued if a set operator or a query clause follows.
      */
     static SqlExpression parseExpressionOrQuery(TokenStream tokens) {
-        int position = tokens.getPosition();
+        Token firstToken = tokens.peekToken();
         if (QueryParser.isAtQueryKeyword(tokens)) {
-            return new ScalarSubquery(QueryParser.parseQuery(tokens), position);
+            return createSubquery(tokens, firstToken, QueryParser.parseQuery(tokens));
         }
         SqlExpression expression = parseExpression(tokens);
         return expression instanceof ScalarSubquery subquery
-                ? new ScalarSubquery(QueryParser.continueQuery(tokens, subquery.query()), position)
+                ? createSubquery(tokens, firstToken, QueryParser.continueQuery(tokens, subquery.query()))
                 : expression;
+    }
+
+    private static ScalarSubquery parseSubquery(TokenStream tokens) {
+        return createSubquery(tokens, tokens.peekToken(), QueryParser.parseParenthesizedQuery(tokens));
+    }
+
+    private static ScalarSubquery createSubquery(TokenStream tokens, Token firstToken, Query query) {
+        return new ScalarSubquery(query, tokens.getViewFrom(firstToken), firstToken.position());
     }
 
     /** Parses a parenthesized list of expressions, or a parenthesized query as one ScalarSubquery. */
@@ -116,12 +125,10 @@ final class PrimaryParser {
         } else if (tokens.acceptToken("cast")) {
             return parseCast(tokens, position);
         } else if (tokens.acceptToken("array")) {
-            return tokens.isAt("(")
-                    ? new ArraySubquery(QueryParser.parseParenthesizedQuery(tokens), position)
-                    : parseArrayElements(tokens);
+            return tokens.isAt("(") ? new ArraySubquery(parseSubquery(tokens), position) : parseArrayElements(tokens);
         } else if (tokens.isAtSequence("exists", "(")) {
             tokens.readToken();
-            return new Exists(QueryParser.parseParenthesizedQuery(tokens), position);
+            return new Exists(parseSubquery(tokens), position);
         } else if (tokens.acceptSequence("row", "(")) {
             return new RowConstructor(parseExpressionsUntil(tokens, ")"), position);
         } else if (CallParser.isAtKeywordCall(tokens)) {

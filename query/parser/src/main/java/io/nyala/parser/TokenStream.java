@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parser.Token.Kind;
 import io.nyala.parser.ast.QualifiedName;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -202,6 +203,11 @@ final class TokenStream {
     /** Returns the source text from the start of firstToken to the end of the last consumed token. */
     String getTextFrom(Token firstToken) {
         return text.substring(firstToken.startIndex(), consumedEndIndex);
+    }
+
+    /** Like getTextFrom, without a copy. Views of equal text are equal. */
+    CharSequence getViewFrom(Token firstToken) {
+        return CharBuffer.wrap(text, firstToken.startIndex(), consumedEndIndex);
     }
 
     void enterNesting() {

@@ -63,11 +63,12 @@ public sealed interface SqlExpression {
             String symbol, boolean isAll, SqlExpression left, SqlExpression right, boolean isSubquery, int position)
             implements SqlExpression {}
 
-    record ScalarSubquery(Query query, int position) implements SqlExpression {}
+    /** @param text the source text, by which GROUP BY and ORDER BY recognize a repeated subquery */
+    record ScalarSubquery(Query query, CharSequence text, int position) implements SqlExpression {}
 
-    record Exists(Query query, int position) implements SqlExpression {}
+    record Exists(ScalarSubquery subquery, int position) implements SqlExpression {}
 
-    record ArraySubquery(Query query, int position) implements SqlExpression {}
+    record ArraySubquery(ScalarSubquery subquery, int position) implements SqlExpression {}
 
     record ArrayConstructor(List<SqlExpression> elements, int position) implements SqlExpression {}
 

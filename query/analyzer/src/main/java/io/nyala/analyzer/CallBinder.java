@@ -1,0 +1,280 @@
+package io.nyala.analyzer;
+
+import static io.nyala.analyzer.ExpressionBinder.bindCondition;
+import static io.nyala.analyzer.ExpressionBinder.bindExpression;
+import static io.nyala.analyzer.ExpressionBinder.bindExpressions;
+
+import io.nyala.analyzer.SelectCalls.PendingAggregate;
+import io.nyala.analyzer.SelectCalls.PendingGrouping;
+import io.nyala.analyzer.SelectCalls.SortExpression;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.FunctionKind;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.SetFunction;
+import io.nyala.function.TypeCoercion;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.parser.ast.SortItem;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.CallOptions;
+import io.nyala.parser.ast.SqlExpression.FunctionCall;
+import io.nyala.parser.ast.TypeName;
+import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Binds function calls of every kind. */
+final class CallBinder {
+    private static final List<String> MAKE_INTERVAL_PARAMETERS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final int MAX_GROUPING_ARGUMENTS = 31;
+
+    private CallBinder() {}
+
+    static Expression bindCall(Scope scope, FunctionCall call) {
+        String name = call.name();
+        if (name.equals("grouping")) {
+            return bindGrouping(scope, call);
+        }
+        List<Expression> arguments = bindArguments(scope, call);
+        FunctionKind kind = FunctionRegistry.findKind(name).orElse(null);
+        if (kind == null) {
+            return arguments.size() == 1 && TypeResolver.isTypeName(name) && !hasAggregateClauses(call.options())
+                    ? TypeCoercion.buildExplicitCast(
+                            arguments.getFirst(), TypeResolver.resolveType(new TypeName(name, call.position())))
+                    : FunctionRegistry.resolveCall(name, arguments);
+        }
+        checkCallSyntax(call, kind);
+        if (call.options().window() != null) {
+            return WindowBinder.bindWindowCall(
+                    scope, call, arguments, call.options().window());
+        }
+        return switch (kind) {
+            case SCALAR -> bindScalar(scope, name, arguments);
+            case SET_RETURNING -> bindSetFunction(scope, name, arguments);
+            case AGGREGATE, ORDERED_SET_AGGREGATE, WINDOW -> bindAggregate(scope, call, arguments);
+        };
+    }
+
+    /** make_interval is the only function with parameter names. */
+    static List<Expression> bindArguments(Scope scope, FunctionCall call) {
+        List<Expression> arguments = bindExpressions(scope, call.arguments());
+        List<String> names = call.options().argumentNames();
+        if (names.isEmpty()) {
+            return arguments;
+        } else if (!call.name().equals("make_interval")) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "named arguments are not supported for function " + call.name());
+        }
+        int positionalCount = arguments.size() - names.size();
+        List<Expression> ordered = new ArrayList<>(arguments.subList(0, positionalCount));
+        while (ordered.size() < MAKE_INTERVAL_PARAMETERS.size()) {
+            ordered.add(new Literal(0L, DataType.INTEGER));
+        }
+        for (int index = 0; index < names.size(); index++) {
+            String name = names.get(index);
+            int parameterIndex = MAKE_INTERVAL_PARAMETERS.indexOf(name);
+            if (parameterIndex < positionalCount || names.indexOf(name) != index) {
+                throw new NyalaException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        "argument \"" + name + "\" of make_interval is unknown or repeated");
+            }
+            ordered.set(parameterIndex, arguments.get(positionalCount + index));
+        }
+        return ordered;
+    }
+
+    private static boolean hasAggregateClauses(CallOptions options) {
+        return options.isStar()
+                || options.isDistinct()
+                || !options.orderBy().isEmpty()
+                || options.filter() != null
+                || options.window() != null;
+    }
+
+    static void checkCallSyntax(FunctionCall call, FunctionKind kind) {
+        CallOptions options = call.options();
+        boolean hasWindow = options.window() != null;
+        String problem = switch (kind) {
+            case SCALAR, SET_RETURNING ->
+                hasAggregateClauses(options) ? "is not an aggregate or window function" : null;
+            case ORDERED_SET_AGGREGATE -> options.isWithinGroup() ? null : "requires WITHIN GROUP";
+            case WINDOW -> hasWindow || options.isWithinGroup() ? null : "requires an OVER clause";
+            case AGGREGATE -> {
+                if (options.isWithinGroup()) {
+                    yield "is not an ordered-set aggregate, so it cannot have WITHIN GROUP";
+                }
+                yield call.arguments().isEmpty() && !options.isStar() ? "needs an argument or an asterisk" : null;
+            }
+        };
+        if (problem != null) {
+            throw new NyalaException(SqlState.WRONG_OBJECT_TYPE, "function " + call.name() + " " + problem);
+        }
+    }
+
+    private static Expression bindScalar(Scope scope, String name, List<Expression> arguments) {
+        if (name.equals("coalesce")) {
+            ExpressionBinder.rejectSetFunctions(scope, arguments, "COALESCE");
+        } else if (name.equals("nullif") && !arguments.isEmpty()) {
+            arguments.set(0, ExpressionBinder.shareOperand(scope, arguments.getFirst()));
+        }
+        return FunctionRegistry.resolveCall(name, arguments);
+    }
+
+    /** Returns a call whose output columns have the function's default names. */
+    static SetCall resolveSetCall(Scope scope, String name, List<Expression> arguments) {
+        Call call = inferParameterTypes(scope, FunctionRegistry.resolveSetFunction(name, arguments));
+        SetFunction function = FunctionRegistry.getSetFunction(
+                call.name(), call.arguments().stream().map(Expression::type).toList());
+        List<Column> outputs = new ArrayList<>();
+        for (String outputName : function.getOutputNames()) {
+            outputs.add(
+                    scope.allocateColumn(outputName, function.getOutputTypes().get(outputs.size())));
+        }
+        return new SetCall(call.name(), call.arguments(), outputs);
+    }
+
+    private static Expression bindSetFunction(Scope scope, String name, List<Expression> arguments) {
+        scope.clause().checkSetFunctionAllowed();
+        SetCall call = resolveSetCall(scope, name, arguments);
+        Placeholders placeholders = scope.state().getPlaceholders();
+        placeholders.addPending(
+                new Deferred.SetFunctionCall(call.name(), call.arguments(), call.outputs()),
+                scope.calls(),
+                List.of(
+                        name,
+                        call.arguments().stream()
+                                .map(placeholders::getCanonicalForm)
+                                .toList()));
+        return call.outputs().size() == 1
+                ? call.outputs().getFirst()
+                : scope.state()
+                        .buildNamedRow(call.outputs().stream().map(Column::name).toList(), List.copyOf(call.outputs()));
+    }
+
+    private static Expression bindAggregate(Scope scope, FunctionCall syntax, List<Expression> arguments) {
+        CallOptions options = syntax.options();
+        List<SortExpression> orderBy = bindSortItems(scope, options.orderBy());
+        Expression filter = bindFilter(scope, options);
+        List<Expression> inputs = new ArrayList<>(options.isWithinGroup() ? List.of() : arguments);
+        orderBy.forEach(key -> inputs.add(key.value()));
+        if (filter != null) {
+            inputs.add(filter);
+        }
+        Scope owner = findOwner(scope, inputs);
+        Call call;
+        if (options.isWithinGroup()) {
+            call = resolveOrderedSet(scope, owner, syntax.name(), arguments, orderBy);
+            orderBy = List.of();
+        } else {
+            call = FunctionRegistry.resolveAggregate(syntax.name(), arguments);
+        }
+        call = inferParameterTypes(scope, call);
+        if (options.isDistinct()) {
+            orderBy = matchDistinctOrder(arguments, call, orderBy);
+        }
+        return owner.calls()
+                .addAggregate(
+                        new PendingAggregate(call, filter, options.isDistinct(), orderBy),
+                        scope.allocateColumn(syntax.name(), call.type()));
+    }
+
+    private static Call resolveOrderedSet(
+            Scope scope, Scope owner, String name, List<Expression> directArguments, List<SortExpression> orderBy) {
+        if (orderBy.size() != 1) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "WITHIN GROUP with more than one sort key is not supported");
+        }
+        checkNoNestedCalls(scope, owner, directArguments);
+        SortExpression key = orderBy.getFirst();
+        return FunctionRegistry.resolveOrderedSetAggregate(name, directArguments, key.value(), key.isDescending());
+    }
+
+    /** Returns orderBy in terms of the coerced arguments, since DISTINCT keeps only those. */
+    private static List<SortExpression> matchDistinctOrder(
+            List<Expression> arguments, Call call, List<SortExpression> orderBy) {
+        call.arguments().forEach(TypeResolver::checkComparable);
+        List<SortExpression> keys = new ArrayList<>();
+        for (SortExpression key : orderBy) {
+            int index = arguments.indexOf(key.value());
+            if (index < 0) {
+                throw new NyalaException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+            }
+            keys.add(key.withValue(call.arguments().get(index)));
+        }
+        return keys;
+    }
+
+    private static Expression bindGrouping(Scope scope, FunctionCall call) {
+        if (call.arguments().isEmpty() || hasAggregateClauses(call.options())) {
+            throw new NyalaException(SqlState.SYNTAX_ERROR, "GROUPING takes a list of expressions");
+        } else if (call.arguments().size() > MAX_GROUPING_ARGUMENTS) {
+            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED, "GROUPING must have fewer than 32 arguments");
+        }
+        List<Expression> arguments = bindExpressions(scope, call.arguments());
+        return findOwner(scope, arguments)
+                .calls()
+                .addGrouping(
+                        new PendingGrouping(arguments, call.position()),
+                        scope.allocateColumn("grouping", DataType.INTEGER));
+    }
+
+    /** An aggregate belongs to the innermost query whose columns it uses, which can be an enclosing one. */
+    private static Scope findOwner(Scope scope, List<Expression> inputs) {
+        Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(inputs);
+        Scope owner = scope;
+        for (Scope level = scope; level != null && !columns.isEmpty(); level = level.parent()) {
+            if (!Collections.disjoint(level.namespace().getColumns(), columns)
+                    || level.calls().containsAggregate(columns)) {
+                owner = level;
+                break;
+            }
+        }
+        owner.clause().checkAggregateAllowed();
+        checkNoNestedCalls(scope, owner, inputs);
+        return owner;
+    }
+
+    private static void checkNoNestedCalls(Scope scope, Scope owner, List<Expression> inputs) {
+        Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(inputs);
+        if (owner.calls().containsAggregate(columns)) {
+            throw new NyalaException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+        } else if (scope.calls().containsWindow(columns)) {
+            throw new NyalaException(
+                    SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+        }
+        ExpressionBinder.rejectSetFunctions(scope, inputs, "aggregate function calls");
+    }
+
+    static @Nullable Expression bindFilter(Scope scope, CallOptions options) {
+        return options.filter() == null ? null : bindCondition(scope, options.filter(), "FILTER");
+    }
+
+    static List<SortExpression> bindSortItems(Scope scope, List<SortItem> items) {
+        List<SortExpression> keys = new ArrayList<>();
+        for (SortItem item : items) {
+            keys.add(new SortExpression(bindKey(scope, item.expression()), item.isDescending(), item.isNullsFirst()));
+        }
+        return keys;
+    }
+
+    /** Binds an expression by which rows are sorted or partitioned. */
+    static Expression bindKey(Scope scope, SqlExpression syntax) {
+        Expression key = scope.resolveUnknown(bindExpression(scope, syntax));
+        TypeResolver.checkComparable(key);
+        return key;
+    }
+
+    static Call inferParameterTypes(Scope scope, Call call) {
+        return (Call) scope.state().getParameters().inferTypes(call);
+    }
+}

@@ -1,0 +1,99 @@
+package io.nyala.analyzer;
+
+import static io.nyala.analyzer.ExpressionBinder.bindExpression;
+import static io.nyala.analyzer.ExpressionBinder.bindExpressions;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.TypeCoercion;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.parser.ast.SqlExpression.ArrayConstructor;
+import io.nyala.parser.ast.SqlExpression.Constant;
+import io.nyala.parser.ast.SqlExpression.ConstantKind;
+import io.nyala.parser.ast.SqlExpression.TypeCast;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Interval;
+import io.nyala.vector.TypeKind;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Binds explicit casts and typed constants. */
+final class CastBinder {
+    private static final Pattern BARE_NUMBER = Pattern.compile("[+-]?\\d+(\\.\\d*)?");
+    private static final Pattern DAYS_AND_HOURS = Pattern.compile("([+-]?\\d+) +([+-]?\\d+)");
+    private static final Pattern MINUTES_AND_SECONDS = Pattern.compile("([+-]?)(\\d+:\\d+(\\.\\d*)?)");
+    private static final int MILLISECOND_PRECISION = 3;
+
+    private CastBinder() {}
+
+    static Expression bindCast(Scope scope, TypeCast cast) {
+        DataType type = TypeResolver.resolveType(cast.type());
+        if (cast.operand() instanceof ArrayConstructor array && type.kind() == TypeKind.ARRAY) {
+            return bindTypedArray(scope, array, type);
+        }
+        List<String> fields = cast.type().intervalFields();
+        Expression operand = bindExpression(scope, cast.operand());
+        if (!fields.isEmpty()
+                && cast.operand() instanceof Constant constant
+                && constant.kind() == ConstantKind.STRING) {
+            operand = new Literal(addIntervalUnits(constant.text().strip(), fields), DataType.UNKNOWN);
+        }
+        Expression value;
+        try {
+            value = TypeCoercion.buildExplicitCast(operand, type);
+        } catch (NyalaException exception) {
+            throw exception.withPosition(
+                    operand.type().kind() == TypeKind.UNKNOWN ? cast.operand().position() : 0);
+        }
+        if (!fields.isEmpty() && !fields.getLast().equals("second")) {
+            value = truncateValue(fields.getLast(), value);
+        }
+        int precision = TypeResolver.getTimePrecision(cast.type());
+        return precision < TypeResolver.MAX_TIME_PRECISION ? roundSeconds(value, precision) : value;
+    }
+
+    /** The elements take the target type directly, so they need no common type of their own. */
+    private static Expression bindTypedArray(Scope scope, ArrayConstructor array, DataType type) {
+        if (array.elements().isEmpty()) {
+            return new Literal(List.of(), type);
+        }
+        List<Expression> elements = bindExpressions(scope, array.elements()).stream()
+                .map(element -> TypeCoercion.buildExplicitCast(element, type.getElementType()))
+                .toList();
+        return TypeCoercion.buildExplicitCast(FunctionRegistry.buildArray(elements), type);
+    }
+
+    /** Spells out the units that the field range implies, as in INTERVAL '90' DAY. */
+    private static String addIntervalUnits(String text, List<String> fields) {
+        if (BARE_NUMBER.matcher(text).matches()) {
+            return text + " " + fields.getLast();
+        } else if (fields.getLast().equals("hour")
+                && DAYS_AND_HOURS.matcher(text).matches()) {
+            return DAYS_AND_HOURS.matcher(text).replaceFirst("$1 day $2 hour");
+        } else if (fields.equals(List.of("minute", "second"))
+                && MINUTES_AND_SECONDS.matcher(text).matches()) {
+            return MINUTES_AND_SECONDS.matcher(text).replaceFirst("$1\\0:$2");
+        }
+        return text;
+    }
+
+    private static Expression roundSeconds(Expression value, int precision) {
+        TypeKind kind = value.type().kind();
+        if ((kind != TypeKind.TIMESTAMP && kind != TypeKind.TIMESTAMPTZ && kind != TypeKind.TIME)
+                || (precision != 0 && precision != MILLISECOND_PRECISION)) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a cast to " + value.type() + " with precision " + precision + " is not supported");
+        }
+        Literal halfUnit = new Literal(new Interval(0, 0, precision == 0 ? 500_000 : 500), DataType.INTERVAL);
+        Expression shifted = FunctionRegistry.resolveOperator("+", List.of(value, halfUnit));
+        return TypeCoercion.buildExplicitCast(
+                truncateValue(precision == 0 ? "second" : "milliseconds", shifted), value.type());
+    }
+
+    private static Expression truncateValue(String field, Expression value) {
+        return FunctionRegistry.resolveCall("date_trunc", List.of(new Literal(field, DataType.TEXT), value));
+    }
+}

@@ -1,0 +1,152 @@
+package io.nyala.analyzer;
+
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Case;
+import io.nyala.function.expression.Expression.Coalesce;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.IsNull;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.plan.PlanNode.Values;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Adds the plan nodes for the subqueries, set-returning functions and shared values of expressions. */
+final class DeferredPlanner {
+    private final Placeholders placeholders;
+    private PlanNode plan;
+
+    private DeferredPlanner(Placeholders placeholders, PlanNode plan) {
+        this.placeholders = placeholders;
+        this.plan = plan;
+    }
+
+    /** Returns input, extended so that expressions can be evaluated on its rows. */
+    static PlanNode planDeferred(Scope scope, PlanNode input, List<Expression> expressions) {
+        Placeholders placeholders = scope.state().getPlaceholders();
+        if (!placeholders.hasPending()) {
+            return input;
+        }
+        DeferredPlanner planner = new DeferredPlanner(placeholders, input);
+        planner.planSetFunctions(expressions);
+        expressions.forEach(expression -> planner.planExpression(expression, List.of()));
+        return planner.plan;
+    }
+
+    static PlanNode planFilter(Scope scope, PlanNode input, Expression condition) {
+        return condition.equals(Literal.TRUE)
+                ? input
+                : new Filter(planDeferred(scope, input, List.of(condition)), condition);
+    }
+
+    /** Calls of equal nesting depth run in lockstep, innermost first. */
+    private void planSetFunctions(List<Expression> expressions) {
+        while (true) {
+            List<Deferred.SetFunctionCall> innermostCalls = new ArrayList<>();
+            for (Column column : placeholders.getReferencedColumns(expressions)) {
+                if (placeholders.findPending(column) instanceof Deferred.SetFunctionCall call
+                        && !innermostCalls.contains(call)
+                        && !placeholders.containsSetFunction(call.arguments())) {
+                    innermostCalls.add(call);
+                }
+            }
+            if (innermostCalls.isEmpty()) {
+                return;
+            }
+            List<SetCall> setCalls = new ArrayList<>();
+            for (Deferred.SetFunctionCall call : innermostCalls) {
+                placeholders.removePending(call);
+                call.arguments().forEach(argument -> planExpression(argument, List.of()));
+                setCalls.add(new SetCall(call.name(), call.arguments(), call.outputs()));
+            }
+            plan = new Unnest(plan, setCalls, null);
+        }
+    }
+
+    /** @param guards the conditions, in evaluation order, under which CASE and COALESCE evaluate expression */
+    private void planExpression(Expression expression, List<Expression> guards) {
+        switch (expression) {
+            case Column column -> planPlaceholder(column, guards);
+            case Case node -> {
+                List<Expression> remainingGuards = new ArrayList<>(guards);
+                for (int index = 0; index < node.conditions().size(); index++) {
+                    Expression condition = node.conditions().get(index);
+                    planExpression(condition, remainingGuards);
+                    remainingGuards.add(condition);
+                    planExpression(node.results().get(index), remainingGuards);
+                    remainingGuards.set(
+                            remainingGuards.size() - 1,
+                            new Comparison(ComparisonOperator.DISTINCT, condition, Literal.TRUE));
+                }
+                planExpression(node.defaultResult(), remainingGuards);
+            }
+            case Coalesce node -> {
+                List<Expression> remainingGuards = new ArrayList<>(guards);
+                for (Expression operand : node.operands()) {
+                    planExpression(operand, remainingGuards);
+                    remainingGuards.add(new IsNull(operand));
+                }
+            }
+            default -> expression.getChildren().forEach(child -> planExpression(child, guards));
+        }
+    }
+
+    private void planPlaceholder(Column column, List<Expression> guards) {
+        Deferred deferred = placeholders.findPending(column);
+        if (deferred == null) {
+            return;
+        }
+        placeholders.removePending(deferred);
+        deferred.getOperands().forEach(operand -> planExpression(operand, guards));
+        plan = switch (deferred) {
+            case Deferred.Subquery subquery
+            when subquery.kind() == JoinKind.MARK ->
+                new DependentJoin(JoinKind.MARK, plan, subquery.plan(), subquery.condition(), column);
+            case Deferred.Subquery subquery ->
+                new DependentJoin(JoinKind.SINGLE, plan, subquery.plan(), buildGuard(subquery.plan(), guards), null);
+            case Deferred.SharedValue shared -> {
+                List<Column> outputs = new ArrayList<>(plan.getOutputColumns());
+                List<Expression> expressions = new ArrayList<>(outputs);
+                outputs.add(column);
+                expressions.add(shared.value());
+                yield new Project(plan, outputs, expressions);
+            }
+            case Deferred.SetFunctionCall call -> throw new IllegalStateException(call.name() + " was not planned");
+        };
+    }
+
+    /** A subquery in a branch that a row does not take must not raise a cardinality violation for that row. */
+    private static Expression buildGuard(PlanNode subquery, List<Expression> guards) {
+        if (guards.isEmpty() || hasAtMostOneRow(subquery) || guards.stream().anyMatch(FunctionRegistry::isVolatile)) {
+            return Literal.TRUE;
+        }
+        Expression guard = guards.getLast();
+        for (Expression outerGuard : guards.subList(0, guards.size() - 1).reversed()) {
+            guard = new Case(List.of(outerGuard), List.of(guard), Literal.FALSE, DataType.BOOLEAN);
+        }
+        return guard;
+    }
+
+    private static boolean hasAtMostOneRow(PlanNode node) {
+        return switch (node) {
+            case Aggregate aggregate -> aggregate.keys().isEmpty();
+            case Limit limit -> limit.rowCount() <= 1;
+            case Values values -> values.rows().size() <= 1;
+            case Project project -> hasAtMostOneRow(project.input());
+            case Filter filter -> hasAtMostOneRow(filter.input());
+            default -> false;
+        };
+    }
+}

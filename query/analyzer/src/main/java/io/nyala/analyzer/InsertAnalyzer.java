@@ -1,0 +1,129 @@
+package io.nyala.analyzer;
+
+import static io.nyala.analyzer.ExpressionBinder.bindExpression;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.CoercionContext;
+import io.nyala.function.TypeCoercion;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.Query.ValuesList;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.DefaultValue;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Project;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Analyzes the source of an INSERT, and arranges it as the columns of the target table. */
+final class InsertAnalyzer {
+    private final Scope scope;
+    private final TableMetadata table;
+    private final List<String> columnNames;
+    /** The table's columns that the source supplies, in the order of the source. */
+    private final List<Column> targets = new ArrayList<>();
+
+    InsertAnalyzer(Scope scope, TableMetadata table, List<String> columnNames) {
+        this.scope = scope;
+        this.table = table;
+        this.columnNames = columnNames;
+        for (String name : columnNames) {
+            Column column = table.findColumn(name).orElseThrow(() -> createUndefinedColumnError(name));
+            if (targets.contains(column)) {
+                throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+            }
+            targets.add(column);
+        }
+        if (columnNames.isEmpty()) {
+            targets.addAll(table.getColumns());
+        }
+    }
+
+    QueryPlan analyzeSource(Query source) {
+        List<Expression.Column> outputs = table.getColumns().stream()
+                .map(column -> scope.allocateColumn(column.name(), column.type()))
+                .toList();
+        if (source.body() instanceof ValuesList values && !source.hasClauses()) {
+            return QueryPlan.ofColumns(planValues(values, outputs), outputs);
+        }
+        QueryPlan plan = QueryAnalyzer.analyzeQuery(scope, source);
+        int[] sourceIndexes = mapColumns(plan.outputs().size());
+        List<Expression> row = buildRow(
+                sourceIndexes, index -> coerceValue(plan.outputs().get(index).getCoercibleValue(), index));
+        return QueryPlan.ofColumns(new Project(plan.root(), outputs, row), outputs);
+    }
+
+    /** Each value is coerced straight to its column's type, so the rows need no common type. */
+    private PlanNode planValues(ValuesList values, List<Expression.Column> outputs) {
+        Scope valuesScope = scope.createChild(Namespace.EMPTY, Clause.VALUES);
+        int[] sourceIndexes = mapColumns(ValuesAnalyzer.getColumnCount(values));
+        List<List<Expression>> rows = new ArrayList<>(values.rows().size());
+        for (List<SqlExpression> row : values.rows()) {
+            rows.add(buildRow(sourceIndexes, index -> bindValue(valuesScope, row.get(index), index)));
+        }
+        return ValuesAnalyzer.planRows(valuesScope, outputs, rows);
+    }
+
+    private Expression bindValue(Scope valuesScope, SqlExpression syntax, int sourceIndex) {
+        return syntax instanceof DefaultValue
+                ? new Literal(null, targets.get(sourceIndex).type())
+                : Errors.runAtPosition(
+                        syntax.position(), () -> coerceValue(bindExpression(valuesScope, syntax), sourceIndex));
+    }
+
+    /** Returns for each table column the index of its source column, or -1. */
+    private int[] mapColumns(int sourceCount) {
+        if (sourceCount > targets.size()) {
+            throw new NyalaException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        } else if (sourceCount < columnNames.size()) {
+            throw new NyalaException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+        }
+        List<Integer> suppliedIds =
+                targets.subList(0, sourceCount).stream().map(Column::id).toList();
+        return table.getColumns().stream()
+                .mapToInt(column -> suppliedIds.indexOf(column.id()))
+                .toArray();
+    }
+
+    private List<Expression> buildRow(int[] sourceIndexes, IntFunction<Expression> sourceValues) {
+        List<Expression> row = new ArrayList<>(sourceIndexes.length);
+        for (int sourceIndex : sourceIndexes) {
+            row.add(
+                    sourceIndex < 0
+                            ? new Literal(
+                                    null, table.getColumns().get(row.size()).type())
+                            : sourceValues.apply(sourceIndex));
+        }
+        return row;
+    }
+
+    private Expression coerceValue(Expression value, int sourceIndex) {
+        Column target = targets.get(sourceIndex);
+        if (!TypeCoercion.canCoerce(value.type(), target.type(), CoercionContext.ASSIGNMENT)) {
+            throw new NyalaException(
+                            SqlState.DATATYPE_MISMATCH,
+                            "column \"%s\" is of type %s but expression is of type %s"
+                                    .formatted(
+                                            target.name(),
+                                            TypeResolver.removeModifiers(target.type()),
+                                            TypeResolver.removeModifiers(value.type())))
+                    .withHint("You will need to rewrite or cast the expression.");
+        }
+        return scope.coerceExpression(value, target.type(), CoercionContext.ASSIGNMENT);
+    }
+
+    private NyalaException createUndefinedColumnError(String name) {
+        return new NyalaException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"" + name + "\" of relation \"" + table.getName() + "\" does not exist")
+                .withHint(Errors.suggestName(
+                        "column",
+                        name,
+                        table.getColumns().stream().map(Column::name).toList()));
+    }
+}

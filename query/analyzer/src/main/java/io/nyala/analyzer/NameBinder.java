@@ -1,0 +1,114 @@
+package io.nyala.analyzer;
+
+import static io.nyala.analyzer.Errors.createError;
+
+import io.nyala.analyzer.Namespace.Field;
+import io.nyala.analyzer.Namespace.NamedItem;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression;
+import io.nyala.parser.ast.SqlExpression.ColumnReference;
+import io.nyala.parser.ast.SqlExpression.Star;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves column references and asterisks, from the innermost query level outward. */
+final class NameBinder {
+    private static final int MAX_QUALIFIER_LENGTH = 3;
+
+    private NameBinder() {}
+
+    /** Returns a column, or else the whole row of the relation with that name. */
+    static Field resolveReference(Scope scope, ColumnReference reference) {
+        List<String> parts = reference.parts();
+        String name = parts.getLast();
+        if (parts.size() > 1) {
+            NamedItem item = resolveItem(scope, parts.subList(0, parts.size() - 1));
+            Field field = Namespace.findField(item.fields(), name);
+            if (field == null) {
+                throw createUndefinedColumnError(scope, String.join(".", parts), name);
+            }
+            return field;
+        }
+        for (Scope level = scope; level != null; level = level.parent()) {
+            Field field = Namespace.findField(level.namespace().fields(), name);
+            if (field != null) {
+                return field;
+            }
+        }
+        if (findItem(scope, parts) == null) {
+            throw createUndefinedColumnError(scope, "\"" + name + "\"", name);
+        }
+        return new Field(name, bindWholeRow(scope, parts), null);
+    }
+
+    static List<Field> expandStar(Scope scope, Star star) {
+        if (!star.qualifier().isEmpty()) {
+            return Errors.runAtPosition(
+                    star.position(), () -> resolveItem(scope, star.qualifier()).fields());
+        }
+        if (scope.namespace().items().isEmpty() && scope.namespace().fields().isEmpty()) {
+            throw createError(SqlState.SYNTAX_ERROR, star.position(), "SELECT * with no tables specified is not valid");
+        }
+        return scope.namespace().fields();
+    }
+
+    static Expression bindWholeRow(Scope scope, List<String> qualifier) {
+        NamedItem item = resolveItem(scope, qualifier);
+        if (item.isNullExtended()) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a whole-row reference to \"" + item.name()
+                            + "\", the nullable side of an outer join, is not supported");
+        }
+        return scope.state()
+                .buildNamedRow(
+                        item.fields().stream().map(Field::name).toList(),
+                        item.fields().stream().map(scope::useField).toList());
+    }
+
+    private static NamedItem resolveItem(Scope scope, List<String> qualifier) {
+        if (qualifier.size() > MAX_QUALIFIER_LENGTH) {
+            throw new NyalaException(
+                    SqlState.SYNTAX_ERROR,
+                    "improper qualified name (too many dotted names): " + String.join(".", qualifier));
+        }
+        NamedItem item = findItem(scope, qualifier);
+        if (item == null) {
+            String name = qualifier.getLast();
+            List<String> itemNames =
+                    listItems(scope).stream().map(NamedItem::name).toList();
+            throw new NyalaException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + name + "\"")
+                    .withHint(Errors.suggestName("table", name, itemNames));
+        }
+        return item;
+    }
+
+    private static @Nullable NamedItem findItem(Scope scope, List<String> qualifier) {
+        for (Scope level = scope; level != null; level = level.parent()) {
+            NamedItem item = level.namespace().findItem(qualifier);
+            if (item != null) {
+                return item;
+            }
+        }
+        return null;
+    }
+
+    private static List<NamedItem> listItems(Scope scope) {
+        List<NamedItem> items = new ArrayList<>();
+        for (Scope level = scope; level != null; level = level.parent()) {
+            items.addAll(level.namespace().items());
+        }
+        return items;
+    }
+
+    private static NyalaException createUndefinedColumnError(Scope scope, String displayName, String name) {
+        List<String> names = listItems(scope).stream()
+                .flatMap(item -> item.fields().stream())
+                .map(Field::name)
+                .toList();
+        return new NyalaException(SqlState.UNDEFINED_COLUMN, "column " + displayName + " does not exist")
+                .withHint(Errors.suggestName("column", name, names));
+    }
+}

@@ -1,0 +1,118 @@
+package io.nyala.analyzer;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that one FROM clause, or a part of it, provides.
+ *
+ * @param items the relations that a qualified name can refer to
+ * @param fields what an unqualified name can refer to, in the order of an asterisk
+ */
+record Namespace(List<NamedItem> items, List<Field> fields) {
+    static final Namespace EMPTY = new Namespace(List.of(), List.of());
+
+    /** @param value a column, or an expression of columns for the merged column of a USING join */
+    record Field(String name, Expression value, @Nullable ColumnOrigin origin) {}
+
+    /**
+     * @param schemaName null unless the item is a table or view without an alias
+     * @param isNullExtended whether an outer join can pad the item with NULL
+     */
+    record NamedItem(String name, @Nullable String schemaName, List<Field> fields, boolean isNullExtended) {}
+
+    static Namespace ofItem(String name, @Nullable String schemaName, List<Field> fields) {
+        return new Namespace(List.of(new NamedItem(name, schemaName, fields, false)), fields);
+    }
+
+    /** Returns the names of both namespaces. */
+    Namespace concatenate(Namespace other) {
+        List<NamedItem> allItems = new ArrayList<>(items);
+        allItems.addAll(other.items);
+        List<Field> allFields = new ArrayList<>(fields);
+        allFields.addAll(other.fields);
+        return new Namespace(allItems, allFields);
+    }
+
+    /** Throws if the two sides of a join use the same relation name. Tables of different schemas may share one. */
+    void checkNoConflict(Namespace other) {
+        for (NamedItem item : other.items) {
+            for (NamedItem existing : items) {
+                if (item.name.equals(existing.name)
+                        && (item.schemaName == null
+                                || existing.schemaName == null
+                                || item.schemaName.equals(existing.schemaName))) {
+                    throw new NyalaException(
+                            SqlState.DUPLICATE_ALIAS, "table name \"" + item.name + "\" specified more than once");
+                }
+            }
+        }
+    }
+
+    Namespace markNullExtended() {
+        return new Namespace(
+                items.stream()
+                        .map(item -> new NamedItem(item.name, item.schemaName, item.fields, true))
+                        .toList(),
+                fields);
+    }
+
+    /** @param qualifier a relation name, optionally after a schema name */
+    @Nullable
+    NamedItem findItem(List<String> qualifier) {
+        String schemaName = qualifier.size() > 1 ? qualifier.get(qualifier.size() - 2) : null;
+        NamedItem match = null;
+        for (NamedItem item : items) {
+            if (item.name.equals(qualifier.getLast()) && (schemaName == null || schemaName.equals(item.schemaName))) {
+                if (match != null) {
+                    throw new NyalaException(
+                            SqlState.AMBIGUOUS_ALIAS, "table reference \"" + item.name + "\" is ambiguous");
+                }
+                match = item;
+            }
+        }
+        return match;
+    }
+
+    static @Nullable Field findField(List<Field> candidates, String name) {
+        Field match = null;
+        for (Field field : candidates) {
+            if (field.name.equals(name)) {
+                if (match != null) {
+                    throw new NyalaException(
+                            SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+                }
+                match = field;
+            }
+        }
+        return match;
+    }
+
+    /** Returns every column that a name can reach. */
+    Set<Column> getColumns() {
+        Set<Column> columns = new HashSet<>();
+        fields.forEach(field -> Expressions.collectColumns(field.value, columns));
+        items.forEach(item -> item.fields.forEach(field -> Expressions.collectColumns(field.value, columns)));
+        return columns;
+    }
+
+    /** Returns the name of column for a message, with its relation's name if it has one. */
+    String describeColumn(Column column) {
+        for (NamedItem item : items) {
+            for (Field field : item.fields) {
+                if (field.value.equals(column)) {
+                    return item.name + "." + field.name;
+                }
+            }
+        }
+        return column.name();
+    }
+}

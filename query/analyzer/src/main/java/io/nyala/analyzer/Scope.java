@@ -1,0 +1,80 @@
+package io.nyala.analyzer;
+
+import io.nyala.analyzer.Namespace.Field;
+import io.nyala.function.CoercionContext;
+import io.nyala.function.TypeCoercion;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.metadata.ViewMetadata;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that are visible at one point of a statement. A lookup that fails continues in parent.
+ *
+ * @param views the views being expanded, outermost first
+ * @param calls collects the aggregate and window calls of the SELECT that owns namespace
+ */
+record Scope(
+        StatementState state,
+        List<ViewMetadata> views,
+        @Nullable Scope parent,
+        Namespace namespace,
+        Clause clause,
+        SelectCalls calls,
+        Map<String, CommonTableBinding> commonTables) {
+    static Scope createRoot(StatementState state, List<ViewMetadata> views) {
+        return new Scope(state, views, null, Namespace.EMPTY, Clause.CONSTANT, new SelectCalls(), Map.of());
+    }
+
+    Scope createChild(Namespace childNamespace, Clause childClause) {
+        return new Scope(state, views, this, childNamespace, childClause, new SelectCalls(), Map.of());
+    }
+
+    Scope createChild(Map<String, CommonTableBinding> childTables) {
+        return new Scope(state, views, this, Namespace.EMPTY, Clause.FROM, new SelectCalls(), childTables);
+    }
+
+    /** Returns this scope for another clause of the same SELECT. */
+    Scope withClause(Clause newClause) {
+        return new Scope(state, views, parent, namespace, newClause, calls, commonTables);
+    }
+
+    @Nullable
+    CommonTableBinding findCommonTable(String name) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            CommonTableBinding table = scope.commonTables.get(name);
+            if (table != null) {
+                return table;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the value of field, and records the dependency on its column. */
+    Expression useField(Field field) {
+        if (views.isEmpty() && field.origin() != null) {
+            state.recordColumnUse(field.origin());
+        }
+        return field.value();
+    }
+
+    Column allocateColumn(String name, DataType type) {
+        return state.getContext().columnAllocator().allocateColumn(name, type);
+    }
+
+    /** Coerces expression, and infers the type of any parameter that it coerces. */
+    Expression coerceExpression(Expression expression, DataType type, CoercionContext context) {
+        return state.getParameters().inferTypes(TypeCoercion.coerceExpression(expression, type, context));
+    }
+
+    /** Gives the type text to an expression that has no type. */
+    Expression resolveUnknown(Expression expression) {
+        return expression.type().kind() == TypeKind.UNKNOWN
+                ? coerceExpression(expression, DataType.TEXT, CoercionContext.IMPLICIT)
+                : expression;
+    }
+}

@@ -1,0 +1,101 @@
+package io.nyala.analyzer;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.parser.ast.WindowDefinition;
+import io.nyala.plan.WindowCall;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregate, GROUPING and window calls of one SELECT. Expressions refer to each call by its output column. */
+final class SelectCalls {
+    record SortExpression(Expression value, boolean isDescending, boolean isNullsFirst) {
+        SortExpression withValue(Expression newValue) {
+            return new SortExpression(newValue, isDescending, isNullsFirst);
+        }
+    }
+
+    record PendingAggregate(Call call, @Nullable Expression filter, boolean isDistinct, List<SortExpression> orderBy) {}
+
+    record PendingGrouping(List<Expression> arguments, int position) {}
+
+    /** @param value as in WindowCall.Bound */
+    record PendingBound(WindowCall.BoundKind kind, @Nullable Expression value) {}
+
+    record PendingFrame(
+            WindowCall.FrameUnit unit,
+            PendingBound start,
+            PendingBound end,
+            WindowCall.Exclusion exclusion,
+            @Nullable Expression rangeKey) {}
+
+    record PendingWindow(
+            Call call,
+            @Nullable Expression filter,
+            List<Expression> partitionBy,
+            List<SortExpression> orderBy,
+            PendingFrame frame) {}
+
+    private final Map<Column, PendingAggregate> aggregates = new LinkedHashMap<>();
+    private final Map<Column, PendingGrouping> groupings = new HashMap<>();
+    private final Map<Column, PendingWindow> windows = new LinkedHashMap<>();
+    private final Map<String, WindowDefinition> namedWindows = new HashMap<>();
+    private final Map<Object, List<Column>> outputsBySignature = new HashMap<>();
+
+    /** Returns the outputs of the first call with signature, which are outputs if this call is the first. */
+    List<Column> getFirstOutputs(Object signature, List<Column> outputs) {
+        return outputsBySignature.computeIfAbsent(signature, _ -> outputs);
+    }
+
+    /** Returns the result column, which is shared with an equal earlier call. */
+    Column addAggregate(PendingAggregate aggregate, Column output) {
+        return addCall(aggregates, aggregate, aggregate, output);
+    }
+
+    Column addGrouping(PendingGrouping grouping, Column output) {
+        return addCall(groupings, grouping, grouping.arguments(), output);
+    }
+
+    Column addWindow(PendingWindow window, Column output) {
+        return addCall(windows, window, window, output);
+    }
+
+    private <T> Column addCall(Map<Column, T> calls, T call, Object signature, Column output) {
+        Column firstOutput = getFirstOutputs(signature, List.of(output)).getFirst();
+        calls.putIfAbsent(firstOutput, call);
+        return firstOutput;
+    }
+
+    Map<Column, PendingAggregate> getAggregates() {
+        return aggregates;
+    }
+
+    Map<Column, PendingGrouping> getGroupings() {
+        return groupings;
+    }
+
+    Map<Column, PendingWindow> getWindows() {
+        return windows;
+    }
+
+    Map<String, WindowDefinition> getNamedWindows() {
+        return namedWindows;
+    }
+
+    boolean hasAggregation() {
+        return !aggregates.isEmpty() || !groupings.isEmpty();
+    }
+
+    boolean containsAggregate(Set<Column> columns) {
+        return columns.stream().anyMatch(column -> aggregates.containsKey(column) || groupings.containsKey(column));
+    }
+
+    boolean containsWindow(Set<Column> columns) {
+        return columns.stream().anyMatch(windows::containsKey);
+    }
+}

@@ -1,0 +1,161 @@
+package io.nyala.analyzer;
+
+import static io.nyala.analyzer.Errors.createError;
+import static io.nyala.analyzer.ExpressionBinder.bindExpression;
+import static java.util.Objects.requireNonNullElse;
+
+import io.nyala.analyzer.Namespace.Field;
+import io.nyala.analyzer.QueryPlan.OutputColumn;
+import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.parser.ast.Query.SelectItem;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.ColumnReference;
+import io.nyala.parser.ast.SqlExpression.Constant;
+import io.nyala.parser.ast.SqlExpression.FieldAccess;
+import io.nyala.parser.ast.SqlExpression.Star;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The values that a SELECT computes: its outputs, followed by the hidden values that only sorting needs. */
+final class SelectList {
+    private record Target(
+            String name, Expression value, @Nullable ColumnOrigin origin, int position) {}
+
+    private final Scope scope;
+    private final List<Target> targets = new ArrayList<>();
+    private final int outputCount;
+
+    SelectList(Scope scope, List<SelectItem> items) {
+        this.scope = scope;
+        items.forEach(this::addItem);
+        outputCount = targets.size();
+    }
+
+    private void addItem(SelectItem item) {
+        SqlExpression syntax = item.expression();
+        int position = syntax.position();
+        switch (syntax) {
+            case Star star ->
+                NameBinder.expandStar(scope, star).forEach(field -> addField(field.name(), field, position));
+            case FieldAccess access
+            when access.fieldName() == null ->
+                ExpressionBinder.bindRecordFields(scope, access)
+                        .forEach(field -> addField(field.name(), field, position));
+            case ColumnReference reference -> {
+                Field field = Errors.runAtPosition(position, () -> NameBinder.resolveReference(scope, reference));
+                addField(requireNonNullElse(item.alias(), field.name()), field, position);
+            }
+            default -> {
+                Expression value = bindExpression(scope, syntax);
+                String name = item.alias() != null ? item.alias() : ColumnNames.deriveName(syntax, value);
+                addField(name, new Field(name, value, null), position);
+            }
+        }
+    }
+
+    private void addField(String name, Field field, int position) {
+        if (targets.size() >= AnalyzerLimits.MAX_RESULT_COLUMNS) {
+            throw createError(
+                    SqlState.TOO_MANY_COLUMNS,
+                    position,
+                    "target lists can have at most " + AnalyzerLimits.MAX_RESULT_COLUMNS + " entries");
+        }
+        targets.add(new Target(name, scope.useField(field), field.origin(), position));
+    }
+
+    int getOutputCount() {
+        return outputCount;
+    }
+
+    /** Returns the value at index as a grouping or sort key, which gives it a type if it has none. */
+    Expression getKey(int index) {
+        Target target = targets.get(index);
+        Expression key = scope.resolveUnknown(target.value());
+        TypeResolver.checkComparable(key);
+        targets.set(index, new Target(target.name(), key, target.origin(), target.position()));
+        return key;
+    }
+
+    /** Returns the index of an ORDER BY or DISTINCT ON entry: an output's name or number, or else an expression. */
+    int resolveSortTarget(SqlExpression syntax, String clauseName) {
+        int index = findOutput(syntax, clauseName);
+        if (index < 0) {
+            index = addHiddenValue(CallBinder.bindKey(scope, syntax), syntax.position());
+        }
+        getKey(index);
+        return index;
+    }
+
+    /** Returns the index of the output that syntax names or numbers, or -1. */
+    int findOutput(SqlExpression syntax, String clauseName) {
+        if (syntax instanceof Constant constant) {
+            return resolveOrdinal(constant, clauseName);
+        }
+        if (!(syntax instanceof ColumnReference reference) || reference.parts().size() > 1) {
+            return -1;
+        }
+        String name = reference.parts().getFirst();
+        int matchIndex = -1;
+        for (int index = 0; index < outputCount; index++) {
+            if (!targets.get(index).name().equals(name)) {
+                continue;
+            }
+            if (matchIndex < 0) {
+                matchIndex = index;
+            } else if (!targets.get(index)
+                    .value()
+                    .equals(targets.get(matchIndex).value())) {
+                throw createError(
+                        SqlState.AMBIGUOUS_COLUMN, syntax.position(), clauseName + " \"" + name + "\" is ambiguous");
+            }
+        }
+        return matchIndex;
+    }
+
+    private int resolveOrdinal(Constant constant, String clauseName) {
+        if (!(bindExpression(scope, constant) instanceof Literal literal && literal.value() instanceof Long number)) {
+            throw createError(SqlState.SYNTAX_ERROR, constant.position(), "non-integer constant in " + clauseName);
+        }
+        if (number < 1 || number > outputCount) {
+            throw createError(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    constant.position(),
+                    clauseName + " position " + number + " is not in select list");
+        }
+        return number.intValue() - 1;
+    }
+
+    private int addHiddenValue(Expression value, int position) {
+        Placeholders placeholders = scope.state().getPlaceholders();
+        Expression canonicalValue = placeholders.getCanonicalForm(value);
+        for (int index = 0; index < targets.size(); index++) {
+            if (placeholders.getCanonicalForm(targets.get(index).value()).equals(canonicalValue)) {
+                return index;
+            }
+        }
+        addField("sort_key", new Field("sort_key", value, null), position);
+        return targets.size() - 1;
+    }
+
+    /** Returns a plan with one output for each value, hidden ones included. */
+    QueryPlan planValues(PlanNode input, UnaryOperator<Expression> rewriter) {
+        ProjectionBuilder projection = new ProjectionBuilder(scope, input);
+        List<OutputColumn> outputs = new ArrayList<>();
+        for (Target target : targets) {
+            boolean isUntyped = target.value().type().kind() == TypeKind.UNKNOWN;
+            Expression value = isUntyped
+                    ? scope.state().getParameters().getTextOutput(target.value())
+                    : Errors.runAtPosition(target.position(), () -> rewriter.apply(target.value()));
+            Column column = projection.addUnique(target.name(), value);
+            outputs.add(new OutputColumn(target.name(), column, target.origin(), isUntyped ? target.value() : null));
+        }
+        return new QueryPlan(projection.buildPlan(), outputs);
+    }
+}

@@ -1,0 +1,106 @@
+package io.nyala.analyzer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.nyala.analyzer.AnalyzedQuery.ResultColumn;
+import io.nyala.analyzer.QueryPlan.OutputColumn;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.ViewDefinition.Dependency;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** What the analysis of one statement accumulates across all its query levels. */
+final class StatementState {
+    private final AnalysisContext context;
+    private final ParameterTypes parameters;
+    private final Placeholders placeholders = new Placeholders();
+    private final Map<Integer, Set<Integer>> columnIdsByRelationId = new LinkedHashMap<>();
+    private final Set<Long> tableIds = new LinkedHashSet<>();
+    /** By identity: a record type has no field names, but its instance passes unchanged from column to column. */
+    private final IdentityHashMap<DataType, List<String>> fieldNamesByRecordType = new IdentityHashMap<>(2);
+
+    private int relationCount;
+    private int workTableCount;
+
+    StatementState(AnalysisContext context, ParameterTypes parameters) {
+        this.context = context;
+        this.parameters = parameters;
+    }
+
+    AnalysisContext getContext() {
+        return context;
+    }
+
+    ParameterTypes getParameters() {
+        return parameters;
+    }
+
+    Placeholders getPlaceholders() {
+        return placeholders;
+    }
+
+    void countRelation() {
+        if (++relationCount > AnalyzerLimits.MAX_EXPANDED_RELATIONS) {
+            throw new NyalaException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "statement exceeds the limit of " + AnalyzerLimits.MAX_EXPANDED_RELATIONS
+                            + " subqueries and tables after views and WITH queries are expanded");
+        }
+    }
+
+    int allocateWorkTableId() {
+        return workTableCount++;
+    }
+
+    void recordRelationUse(int relationId) {
+        columnIdsByRelationId.putIfAbsent(relationId, new TreeSet<>());
+    }
+
+    void recordColumnUse(ColumnOrigin origin) {
+        requireNonNull(columnIdsByRelationId.get(origin.relationId())).add(origin.columnId());
+    }
+
+    void recordTableRead(long tableId) {
+        tableIds.add(tableId);
+    }
+
+    /** Builds a record whose fields can be selected by name. */
+    Expression buildNamedRow(List<String> fieldNames, List<Expression> fields) {
+        Expression row = FunctionRegistry.buildRow(fields);
+        fieldNamesByRecordType.put(row.type(), fieldNames);
+        return row;
+    }
+
+    List<String> getFieldNames(DataType recordType) {
+        List<String> names = fieldNamesByRecordType.get(recordType);
+        return names != null
+                ? names
+                : IntStream.rangeClosed(1, recordType.children().size())
+                        .mapToObj(number -> "f" + number)
+                        .toList();
+    }
+
+    AnalyzedQuery createResult(QueryPlan plan) {
+        List<ResultColumn> columns = new ArrayList<>();
+        for (OutputColumn output : plan.outputs()) {
+            ColumnOrigin origin = requireNonNullElse(output.origin(), new ColumnOrigin(0, 0));
+            columns.add(new ResultColumn(output.name(), output.column(), origin.relationId(), origin.columnId()));
+        }
+        List<Dependency> dependencies = new ArrayList<>();
+        columnIdsByRelationId.forEach(
+                (relationId, columnIds) -> dependencies.add(new Dependency(relationId, List.copyOf(columnIds))));
+        return new AnalyzedQuery(plan.root(), columns, dependencies, tableIds);
+    }
+}

@@ -1,0 +1,145 @@
+package io.nyala.analyzer;
+
+import static io.nyala.analyzer.Errors.createError;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression;
+import io.nyala.parser.ast.TypeName;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Resolves type names. */
+final class TypeResolver {
+    static final int MAX_TIME_PRECISION = 6;
+    private static final int MAX_CHARACTER_LENGTH = 10_485_760;
+    private static final Set<String> UNSUPPORTED_TYPES = Set.of(
+            "serial",
+            "bigserial",
+            "smallserial",
+            "serial4",
+            "serial8",
+            "jsonb",
+            "xml",
+            "money",
+            "timetz",
+            "bit",
+            "varbit",
+            "inet",
+            "cidr",
+            "macaddr",
+            "point",
+            "tsvector",
+            "tsquery",
+            "int4range",
+            "int8range",
+            "numrange",
+            "daterange",
+            "tsrange",
+            "tstzrange",
+            "record",
+            "anyarray",
+            "unknown");
+    private static final Map<String, DataType> TYPES_BY_NAME = createTypesByName();
+
+    private TypeResolver() {}
+
+    private static Map<String, DataType> createTypesByName() {
+        Map<String, DataType> types = new HashMap<>();
+        for (TypeKind kind : TypeKind.values()) {
+            if (!UNSUPPORTED_TYPES.contains(kind.getCatalogName())) {
+                types.put(kind.getCatalogName(), DataType.of(kind));
+                types.put("_" + kind.getCatalogName(), DataType.ofArray(DataType.of(kind)));
+            }
+        }
+        types.put("int2vector", DataType.ofArray(DataType.SMALLINT));
+        types.put("oidvector", DataType.ofArray(DataType.OID));
+        return Map.copyOf(types);
+    }
+
+    static boolean isTypeName(String name) {
+        return TYPES_BY_NAME.containsKey(name);
+    }
+
+    /** Refuses a precision or an interval field range, since a DataType cannot hold one. */
+    static DataType resolveExactType(TypeName name) {
+        DataType type = resolveType(name);
+        if (getTimePrecision(name) < MAX_TIME_PRECISION
+                || !name.intervalFields().isEmpty()) {
+            throw createError(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    name.position(),
+                    "type " + type + " with a reduced precision is not supported here: values keep microseconds");
+        }
+        return type;
+    }
+
+    /** Ignores a time precision and an interval field range. */
+    static DataType resolveType(TypeName name) {
+        DataType baseType = TYPES_BY_NAME.get(name.name());
+        if (baseType == null) {
+            throw UNSUPPORTED_TYPES.contains(name.name())
+                    ? createError(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            name.position(),
+                            "type " + name.name() + " is not supported")
+                    : createError(
+                                    SqlState.UNDEFINED_OBJECT,
+                                    name.position(),
+                                    "type \"" + name.name() + "\" does not exist")
+                            .withHint(Errors.suggestName("type", name.name(), new TreeSet<>(TYPES_BY_NAME.keySet())));
+        }
+        DataType type = name.modifiers().isEmpty()
+                ? baseType
+                : Errors.runAtPosition(name.position(), () -> applyModifiers(baseType, name.modifiers()));
+        return name.isArray() && type.kind() != TypeKind.ARRAY ? DataType.ofArray(type) : type;
+    }
+
+    /** Returns the count of fractional second digits that a resolvable name asks for. */
+    static int getTimePrecision(TypeName name) {
+        boolean isTemporal = name.name().startsWith("time") || name.name().equals("interval");
+        return isTemporal && !name.modifiers().isEmpty() ? name.modifiers().getFirst() : MAX_TIME_PRECISION;
+    }
+
+    private static DataType applyModifiers(DataType type, List<Integer> modifiers) {
+        int first = modifiers.getFirst();
+        if (modifiers.size() > (type.kind() == TypeKind.NUMERIC ? 2 : 1) || first < 0) {
+            throw new NyalaException(
+                    SqlState.INVALID_PARAMETER_VALUE, "invalid type modifier " + modifiers + " for type " + type);
+        }
+        return switch (type.kind()) {
+            case NUMERIC -> DataType.ofNumeric(first, modifiers.size() == 2 ? modifiers.getLast() : 0);
+            case VARCHAR, CHAR -> {
+                if (first < 1 || first > MAX_CHARACTER_LENGTH) {
+                    throw new NyalaException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "length for type " + type + " must be between 1 and " + MAX_CHARACTER_LENGTH);
+                }
+                yield DataType.ofLength(type.kind(), first);
+            }
+            case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> type;
+            default -> throw new NyalaException(SqlState.SYNTAX_ERROR, "type modifier is not allowed for type " + type);
+        };
+    }
+
+    static DataType removeModifiers(DataType type) {
+        return new DataType(
+                type.kind(),
+                0,
+                0,
+                type.children().stream().map(TypeResolver::removeModifiers).toList());
+    }
+
+    /** Throws unless values of the type of key can be grouped and sorted. */
+    static void checkComparable(Expression key) {
+        if (key.type().kind() == TypeKind.JSON) {
+            throw new NyalaException(
+                    SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
+        }
+    }
+}

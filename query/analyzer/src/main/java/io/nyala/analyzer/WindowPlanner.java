@@ -1,0 +1,98 @@
+package io.nyala.analyzer;
+
+import io.nyala.analyzer.SelectCalls.PendingFrame;
+import io.nyala.analyzer.SelectCalls.PendingWindow;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.SortKey;
+import io.nyala.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the Window nodes of a SELECT: one for each combination of PARTITION BY and ORDER BY. */
+final class WindowPlanner {
+    private record Ordering(List<Column> partitionBy, List<SortKey> orderBy) {}
+
+    private final ProjectionBuilder projection;
+    private final UnaryOperator<Expression> rewriter;
+
+    private WindowPlanner(ProjectionBuilder projection, UnaryOperator<Expression> rewriter) {
+        this.projection = projection;
+        this.rewriter = rewriter;
+    }
+
+    /** @param rewriter maps an expression of the SELECT's input to one of the output of its aggregation */
+    static PlanNode planWindows(Scope scope, PlanNode input, UnaryOperator<Expression> rewriter) {
+        if (scope.calls().getWindows().isEmpty()) {
+            return input;
+        }
+        ProjectionBuilder projection = new ProjectionBuilder(scope, input);
+        projection.keepInputColumns();
+        WindowPlanner planner = new WindowPlanner(projection, rewriter);
+        Map<Ordering, List<WindowCall>> callsByOrdering = new LinkedHashMap<>();
+        scope.calls()
+                .getWindows()
+                .forEach((output, window) -> callsByOrdering
+                        .computeIfAbsent(planner.planOrdering(window), _ -> new ArrayList<>())
+                        .add(planner.planCall(window, output)));
+        PlanNode plan = projection.buildPlan();
+        for (Map.Entry<Ordering, List<WindowCall>> entry : callsByOrdering.entrySet()) {
+            plan = new Window(plan, entry.getKey().partitionBy(), entry.getKey().orderBy(), entry.getValue());
+        }
+        return plan;
+    }
+
+    /** Returns input with the result of a ranking function, such as row_number, in output. */
+    static PlanNode planRanking(
+            PlanNode input, String name, List<Column> partitionBy, List<SortKey> orderBy, Column output) {
+        PendingFrame defaults = WindowBinder.DEFAULT_FRAME;
+        WindowCall.Frame frame = new WindowCall.Frame(
+                defaults.unit(),
+                new WindowCall.Bound(defaults.start().kind(), null),
+                new WindowCall.Bound(defaults.end().kind(), null),
+                defaults.exclusion(),
+                null);
+        return new Window(input, partitionBy, orderBy, List.of(new WindowCall(name, List.of(), null, frame, output)));
+    }
+
+    private Ordering planOrdering(PendingWindow window) {
+        return new Ordering(
+                window.partitionBy().stream().map(this::addColumn).distinct().toList(),
+                projection.addSortKeys(window.orderBy().stream()
+                        .map(key -> key.withValue(rewriter.apply(key.value())))
+                        .toList()));
+    }
+
+    private WindowCall planCall(PendingWindow window, Column output) {
+        PendingFrame frame = window.frame();
+        return new WindowCall(
+                window.call().name(),
+                window.call().arguments().stream().map(this::addColumn).toList(),
+                addOptionalColumn(window.filter()),
+                new WindowCall.Frame(
+                        frame.unit(),
+                        new WindowCall.Bound(
+                                frame.start().kind(),
+                                addOptionalColumn(frame.start().value())),
+                        new WindowCall.Bound(
+                                frame.end().kind(),
+                                addOptionalColumn(frame.end().value())),
+                        frame.exclusion(),
+                        addOptionalColumn(frame.rangeKey())),
+                output);
+    }
+
+    private Column addColumn(Expression expression) {
+        return projection.addShared(rewriter.apply(expression));
+    }
+
+    private @Nullable Column addOptionalColumn(@Nullable Expression expression) {
+        return expression == null ? null : addColumn(expression);
+    }
+}
