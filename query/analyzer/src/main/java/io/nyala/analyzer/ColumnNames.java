@@ -29,10 +29,8 @@ final class ColumnNames {
 
     /** @param value the bound form of syntax */
     static String deriveName(SqlExpression syntax, Expression value) {
-        if (syntax instanceof ScalarSubquery subquery
-                && getFirstItem(subquery.query()) instanceof SelectItem item
-                && item.expression() instanceof Star
-                && value instanceof Column column) {
+        SelectItem item = syntax instanceof ScalarSubquery subquery ? getFirstItem(subquery.query()) : null;
+        if (item != null && item.expression() instanceof Star && value instanceof Column column) {
             return column.name();
         }
         String name = findExplicitName(syntax);
