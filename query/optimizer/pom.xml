@@ -15,5 +15,11 @@
       <artifactId>nyala-plan</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.nyala</groupId>
+      <artifactId>nyala-analyzer</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

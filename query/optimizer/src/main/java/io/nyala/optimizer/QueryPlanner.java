@@ -4,11 +4,13 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.estimate.PlanCost;
 import io.nyala.optimizer.fragment.Fragmenter;
 import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.ExtractJoinKeys;
 import io.nyala.optimizer.join.ReorderJoins;
 import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.rule.AggregateEagerly;
 import io.nyala.optimizer.rule.InferPredicates;
 import io.nyala.optimizer.rule.InheritInputOrder;
 import io.nyala.optimizer.rule.MergeProjections;
@@ -39,6 +41,7 @@ public final class QueryPlanner {
     private final PartitionPruner pruner;
     private final CardinalityEstimator estimator;
     private final CostModel costModel;
+    private final PlanCost planCost;
     private PlanNode plan;
 
     private QueryPlanner(PlanNode root, PlanningContext context) {
@@ -48,6 +51,7 @@ public final class QueryPlanner {
         this.pruner = new PartitionPruner(context);
         this.estimator = new CardinalityEstimator(pruner);
         this.costModel = new CostModel(context);
+        this.planCost = new PlanCost(estimator, costModel, pruner);
     }
 
     /**
@@ -91,13 +95,14 @@ public final class QueryPlanner {
         }
         applyRule(OptionalRule.PUSH_LIMITS, PushLimits::rewritePlan);
         plan = MergeProjections.rewritePlan(PruneColumns.rewritePlan(plan));
-        return new Fragmenter(context, pruner, estimator, costModel).createFragments(plan);
+        return new Fragmenter(context, pruner, estimator, costModel, planCost).createFragments(plan);
     }
 
     private void planJoins() {
         plan = PruneColumns.rewritePlan(plan);
         applyRule(OptionalRule.REORDER_JOINS, new ReorderJoins(estimator, costModel)::rewritePlan);
         plan = PruneColumns.rewritePlan(ExtractJoinKeys.rewritePlan(plan, context.columnAllocator()));
+        applyRule(OptionalRule.AGGREGATE_EAGERLY, new AggregateEagerly(context, estimator, planCost)::rewritePlan);
         applyRule(OptionalRule.CHOOSE_BUILD_SIDES, root -> ChooseBuildSides.rewritePlan(root, estimator, costModel));
     }
 

@@ -11,6 +11,11 @@ public final class CostModel {
     private static final double OUTPUT_ROW_NANOS = 2;
     private static final double OUTPUT_BYTE_NANOS = 0.15;
     private static final double PAIR_NANOS = 3;
+    private static final double GROUP_ROW_NANOS = 4;
+    private static final double GROUP_KEY_BYTE_NANOS = 0.4;
+    private static final double SORT_ROW_NANOS = 100;
+    private static final double CACHE_BYTES = 1 << 20;
+    private static final double CACHE_MISS_NANOS = 15;
     private static final double TRANSFER_ROW_NANOS = 4;
     private static final double TRANSFER_BYTE_NANOS = 0.8;
     private static final double SCAN_VALUE_NANOS = 4;
@@ -57,6 +62,24 @@ public final class CostModel {
 
     public double estimateOutput(Estimate output) {
         return output.rowCount() * (OUTPUT_ROW_NANOS + output.rowBytes() * OUTPUT_BYTE_NANOS);
+    }
+
+    /** Returns the cost of both steps of an aggregate and the exchange between them. */
+    public double estimateAggregate(Estimate input, double keyBytes, Estimate output) {
+        int nodeCount = estimateNodeCount(input);
+        double rowNanos = GROUP_ROW_NANOS + keyBytes * GROUP_KEY_BYTE_NANOS;
+        if (output.getTotalBytes() > CACHE_BYTES) {
+            rowNanos += CACHE_MISS_NANOS;
+        }
+        Estimate states = new Estimate(
+                Math.min(input.rowCount(), output.rowCount() * nodeCount), output.rowBytes(), output.columns());
+        return (input.rowCount() + states.rowCount()) * rowNanos
+                + estimateShuffle(states, nodeCount, estimateReceiverCount(states.getTotalBytes()))
+                + estimateStage(1);
+    }
+
+    public double estimateSort(Estimate input) {
+        return estimateTransfer(input) + input.rowCount() * SORT_ROW_NANOS;
     }
 
     public double estimateBuild(Estimate build) {

@@ -10,10 +10,12 @@ import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.estimate.PlanCost;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.Fragment.Placement;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -44,6 +46,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Splits an optimized plan into fragments. An operator runs where its input is, unless it needs rows to meet. */
 public final class Fragmenter {
@@ -59,7 +62,11 @@ public final class Fragmenter {
     private final JoinDistributor joinDistributor;
 
     public Fragmenter(
-            PlanningContext context, PartitionPruner pruner, CardinalityEstimator estimator, CostModel costModel) {
+            PlanningContext context,
+            PartitionPruner pruner,
+            CardinalityEstimator estimator,
+            CostModel costModel,
+            PlanCost planCost) {
         this.context = context;
         this.estimator = estimator;
         this.builder = new FragmentBuilder(context, pruner, costModel);
@@ -69,7 +76,7 @@ public final class Fragmenter {
                 builder,
                 estimator,
                 costModel,
-                new ScanReplicator(context, pruner, estimator, costModel, builder));
+                new ScanReplicator(context, pruner, estimator, planCost, builder));
     }
 
     public PlannedQuery createFragments(PlanNode root) {
@@ -180,20 +187,38 @@ public final class Fragmenter {
     }
 
     private Distribution distributeAggregate(Aggregate aggregate) {
-        Distribution input = distributePlan(aggregate.input());
+        AggregateSteps steps = findStepsBelowExpand(aggregate);
+        Distribution input = distributePlan(
+                steps == null
+                        ? aggregate.input()
+                        : steps.localSteps().getFirst().input());
         Estimate inputEstimate = estimator.estimateNode(aggregate.input());
-        if (input.isGroupedBy(aggregate.keys()) || !AggregateSteps.canSplit(aggregate)) {
-            return groupRows(input, inputEstimate, aggregate.keys()).addOperator(aggregate);
+        if (steps == null) {
+            if (input.isGroupedBy(aggregate.keys()) || !AggregateSteps.canSplit(aggregate)) {
+                return groupRows(input, inputEstimate, aggregate.keys()).addOperator(aggregate);
+            }
+            steps = AggregateSteps.splitAggregate(aggregate, context.columnAllocator());
         }
-        AggregateSteps steps = AggregateSteps.splitAggregate(aggregate, context.columnAllocator());
+        Distribution states = new Distribution(input.branches(), List.of());
+        for (Unary step : steps.localSteps()) {
+            states = states.addOperator(step);
+        }
         Estimate stateEstimate = new Estimate(
                 Math.min(
                         inputEstimate.rowCount(),
                         estimator.estimateNode(aggregate).rowCount() * input.getNodeCount()),
-                Estimate.estimateRowBytes(steps.partialStep().getOutputColumns()),
+                Estimate.estimateRowBytes(steps.localSteps().getLast().getOutputColumns()),
                 inputEstimate.columns());
-        return groupRows(input.addOperator(steps.partialStep()), stateEstimate, aggregate.keys())
-                .addOperator(steps.finalStep());
+        return groupRows(states, stateEstimate, aggregate.keys()).addOperator(steps.finalStep());
+    }
+
+    private @Nullable AggregateSteps findStepsBelowExpand(Aggregate aggregate) {
+        return aggregate.input() instanceof Expand expand
+                        && AggregateSteps.canSplit(aggregate)
+                        && context.isEnabled(OptionalRule.AGGREGATE_BEFORE_EXPAND)
+                        && !NodeExpressions.containsExpression(expand, expression -> !Predicates.isTrivial(expression))
+                ? AggregateSteps.splitBelowExpand(aggregate, expand, context.columnAllocator())
+                : null;
     }
 
     /** Gives each partition few files: a small write runs on one node, and a large one is shuffled by partition key. */

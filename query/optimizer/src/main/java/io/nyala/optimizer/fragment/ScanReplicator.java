@@ -5,13 +5,11 @@ import io.nyala.metadata.TableStatistics;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
-import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.estimate.PlanCost;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.Aggregate;
-import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.VirtualScan;
 import io.nyala.plan.PlanNode.WorkTableScan;
@@ -27,19 +25,19 @@ final class ScanReplicator {
     private final PlanningContext context;
     private final PartitionPruner pruner;
     private final CardinalityEstimator estimator;
-    private final CostModel costModel;
+    private final PlanCost planCost;
     private final FragmentBuilder builder;
 
     ScanReplicator(
             PlanningContext context,
             PartitionPruner pruner,
             CardinalityEstimator estimator,
-            CostModel costModel,
+            PlanCost planCost,
             FragmentBuilder builder) {
         this.context = context;
         this.pruner = pruner;
         this.estimator = estimator;
-        this.costModel = costModel;
+        this.planCost = planCost;
         this.builder = builder;
     }
 
@@ -52,20 +50,7 @@ final class ScanReplicator {
 
     /** Returns the cost of computing root once. */
     double estimateCost(PlanNode root) {
-        double cost = 0;
-        for (PlanNode node : PlanTraversal.listNodes(root)) {
-            cost += switch (node) {
-                case TableScan scan ->
-                    costModel.estimateScan(
-                            pruner.pruneScan(scan), scan.columns().size());
-                case Join _, Aggregate _ ->
-                    node.getInputs().stream()
-                            .mapToDouble(input -> costModel.estimateBuild(estimator.estimateNode(input)))
-                            .sum();
-                default -> costModel.estimateOutput(estimator.estimateNode(node));
-            };
-        }
-        return cost;
+        return planCost.estimatePlan(root);
     }
 
     PlanNode replicatePlan(PlanNode root) {

@@ -4,7 +4,6 @@ import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.tree.Plans;
-import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanTraversal;
@@ -15,7 +14,7 @@ public final class ChooseBuildSides {
 
     public static PlanNode rewritePlan(PlanNode root, CardinalityEstimator estimator, CostModel costModel) {
         PlanNode node = PlanTraversal.rewriteInputs(root, input -> rewritePlan(input, estimator, costModel));
-        if (!(root instanceof Join original) || original.kind() == JoinKind.SINGLE || Plans.hasNullAwareKey(original)) {
+        if (!(root instanceof Join original) || !Plans.canSwapInputs(original)) {
             return node;
         }
         // The original inputs have cached estimates.

@@ -29,7 +29,6 @@ import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.PhysicalType;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,13 +90,8 @@ public final class InferPredicates {
             }
         }
 
-        /** Equal floating-point, interval and unconstrained numeric values can still differ, as -0 and 0 do. */
         void addEquality(Column left, Expression value) {
-            PhysicalType physicalType = left.type().getPhysicalType();
-            if (value instanceof Column right
-                    && !left.equals(right)
-                    && physicalType != PhysicalType.DOUBLE
-                    && physicalType != PhysicalType.OBJECT) {
+            if (value instanceof Column right && !left.equals(right) && Predicates.hasExactEquality(left.type())) {
                 equivalences.addEquality(left, right);
             }
         }

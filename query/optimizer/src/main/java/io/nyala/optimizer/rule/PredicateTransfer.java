@@ -14,7 +14,6 @@ import io.nyala.plan.PlanNode.TableWrite;
 import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.Window;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ final class PredicateTransfer {
             case Project project -> Plans.getAssignments(project);
             case Aggregate aggregate -> Plans.createPassThrough(aggregate.keys());
             case Window window -> Plans.createPassThrough(window.partitionBy());
-            case Expand expand -> getCommonValues(expand);
+            case Expand expand -> Plans.getCommonValues(expand);
             default -> Plans.createPassThrough(node.input().getOutputColumns());
         };
     }
@@ -54,15 +53,5 @@ final class PredicateTransfer {
         boolean isTooLarge =
                 Predicates.countNodes(transferred) > Predicates.countNodes(conjunct) + MAX_ADDED_NODE_COUNT;
         return isTooLarge || FunctionRegistry.isVolatile(transferred) ? null : transferred;
-    }
-
-    private static Map<Column, Expression> getCommonValues(Expand expand) {
-        Map<Column, Expression> values =
-                Plans.zipColumns(expand.outputs(), expand.projections().getFirst());
-        for (List<Expression> projection : expand.projections()) {
-            values.entrySet()
-                    .retainAll(Plans.zipColumns(expand.outputs(), projection).entrySet());
-        }
-        return values;
     }
 }

@@ -23,7 +23,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes DISTINCT aggregates in two levels: the lower one groups by the keys and the arguments, and the upper one
@@ -51,10 +50,10 @@ public final class SplitDistinctAggregates {
         for (AggregateCall call : aggregate.calls()) {
             if (call.isDistinct() && !DUPLICATE_INSENSITIVE_NAMES.contains(call.name())) {
                 callsByInputs
-                        .computeIfAbsent(getInputs(call), _ -> new ArrayList<>())
+                        .computeIfAbsent(AggregateCalls.getInputColumns(List.of(call)), _ -> new ArrayList<>())
                         .add(call);
             } else {
-                plainCalls.add(removeDistinct(call, call.filter()));
+                plainCalls.add(removeDistinct(call));
             }
         }
         if (callsByInputs.isEmpty()) {
@@ -73,17 +72,9 @@ public final class SplitDistinctAggregates {
                 : aggregate;
     }
 
-    private static Set<Column> getInputs(AggregateCall call) {
-        Set<Column> inputs = new LinkedHashSet<>(call.arguments());
-        if (call.filter() != null) {
-            inputs.add(call.filter());
-        }
-        return inputs;
-    }
-
-    private static AggregateCall removeDistinct(AggregateCall call, @Nullable Column filter) {
+    private static AggregateCall removeDistinct(AggregateCall call) {
         return new AggregateCall(
-                call.name(), call.arguments(), filter, false, call.orderBy(), List.of(), call.outputs());
+                call.name(), call.arguments(), call.filter(), false, call.orderBy(), List.of(), call.outputs());
     }
 
     private static boolean hasMinimum(AggregateCall call) {
@@ -104,7 +95,7 @@ public final class SplitDistinctAggregates {
         lowerKeys.addAll(distinctCalls.getKey());
         AggregateRollup rollup = new AggregateRollup(aggregate, context);
         plainCalls.forEach(rollup::addRolledUpCall);
-        distinctCalls.getValue().forEach(call -> rollup.addUpperCall(removeDistinct(call, call.filter())));
+        distinctCalls.getValue().forEach(call -> rollup.addUpperCall(removeDistinct(call)));
         return rollup.createUpperPlan(
                 new Aggregate(aggregate.input(), List.copyOf(lowerKeys), rollup.getLowerCalls(), AggregateStep.SINGLE));
     }

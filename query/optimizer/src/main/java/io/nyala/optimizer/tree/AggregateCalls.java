@@ -9,7 +9,9 @@ import io.nyala.function.expression.Expression.Coalesce;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.plan.AggregateCall;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Questions about aggregate functions that the function registry answers. */
 public final class AggregateCalls {
@@ -26,6 +28,19 @@ public final class AggregateCalls {
         return emptyResult == null
                 ? value
                 : new Coalesce(List.of(value, new Literal(emptyResult, value.type())), value.type());
+    }
+
+    /** Returns the columns that calls read: arguments, filters and sort keys. */
+    public static Set<Column> getInputColumns(List<AggregateCall> calls) {
+        Set<Column> columns = new LinkedHashSet<>();
+        for (AggregateCall call : calls) {
+            columns.addAll(call.arguments());
+            if (call.filter() != null) {
+                columns.add(call.filter());
+            }
+            columns.addAll(NodeExpressions.getSortColumns(call.orderBy()));
+        }
+        return columns;
     }
 
     public static AggregateCall replaceOutput(AggregateCall call, Column output) {

@@ -175,7 +175,7 @@ public final class ColumnRenamer {
         return mapList(keys, key -> new SortKey(renameColumn(key.column()), key.isDescending(), key.isNullsFirst()));
     }
 
-    private AggregateCall renameAggregateCall(AggregateCall call) {
+    public AggregateCall renameAggregateCall(AggregateCall call) {
         return new AggregateCall(
                 call.name(),
                 renameColumns(call.arguments()),

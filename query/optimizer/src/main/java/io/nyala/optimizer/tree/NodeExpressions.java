@@ -5,7 +5,6 @@ import static io.nyala.optimizer.tree.Plans.mapList;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
-import io.nyala.plan.AggregateCall;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -115,11 +114,7 @@ public final class NodeExpressions {
         switch (node) {
             case Aggregate aggregate -> {
                 columns.addAll(aggregate.keys());
-                for (AggregateCall call : aggregate.calls()) {
-                    columns.addAll(call.arguments());
-                    addNullable(call.filter(), columns);
-                    columns.addAll(getSortColumns(call.orderBy()));
-                }
+                columns.addAll(AggregateCalls.getInputColumns(aggregate.calls()));
             }
             case Join join -> {
                 for (JoinKey key : join.keys()) {

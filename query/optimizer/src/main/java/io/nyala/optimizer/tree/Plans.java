@@ -13,6 +13,7 @@ import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
@@ -72,6 +73,16 @@ public final class Plans {
         return zipColumns(project.outputs(), project.expressions());
     }
 
+    /** Returns the outputs that have the same value in every projection, with that value. */
+    public static Map<Column, Expression> getCommonValues(Expand expand) {
+        Map<Column, Expression> values =
+                zipColumns(expand.outputs(), expand.projections().getFirst());
+        for (List<Expression> projection : expand.projections()) {
+            values.entrySet().retainAll(zipColumns(expand.outputs(), projection).entrySet());
+        }
+        return values;
+    }
+
     /** Returns a mutable map from each of columns to the value with the same index. */
     public static <T> Map<Column, T> zipColumns(List<Column> columns, List<? extends T> values) {
         Map<Column, T> valuesByColumn = new LinkedHashMap<>();
@@ -123,7 +134,11 @@ public final class Plans {
         return new Join(kind, left, right, List.of(), combineConjuncts(conjuncts), null);
     }
 
-    /** Returns the same join with the other input as its build side. kind must not be SINGLE. */
+    public static boolean canSwapInputs(Join join) {
+        return join.kind() != JoinKind.SINGLE && !hasNullAwareKey(join);
+    }
+
+    /** Returns the same join with the other input as its build side. */
     public static Join swapInputs(Join join) {
         JoinKind kind = switch (join.kind()) {
             case INNER, FULL -> join.kind();
@@ -152,7 +167,7 @@ public final class Plans {
         };
     }
 
-    public static boolean hasNullAwareKey(Join join) {
+    private static boolean hasNullAwareKey(Join join) {
         for (JoinKey key : join.keys()) {
             if (key.nullMatching() == NullMatching.UNKNOWN) {
                 return true;

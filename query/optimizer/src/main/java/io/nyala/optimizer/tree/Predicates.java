@@ -14,6 +14,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
+import io.nyala.vector.DataType;
 import io.nyala.vector.PhysicalType;
 import java.util.Collection;
 import java.util.HashSet;
@@ -125,6 +126,11 @@ public final class Predicates {
     /** Whether expression uses at least one of columns, and no other. */
     public static boolean dependsOnlyOn(Expression expression, Set<Column> columns) {
         return usesOnly(expression, columns) && usesAny(expression, columns);
+    }
+
+    /** False for types in which equal values can differ, as -0 and 0, 1.0 and 1.00, or 1 day and 24 hours do. */
+    public static boolean hasExactEquality(DataType type) {
+        return type.getPhysicalType() != PhysicalType.DOUBLE && type.getPhysicalType() != PhysicalType.OBJECT;
     }
 
     public static boolean isTrivial(Expression expression) {

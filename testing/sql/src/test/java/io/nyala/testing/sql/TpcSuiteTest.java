@@ -1,0 +1,73 @@
+package io.nyala.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import io.nyala.benchmark.tpc.ExpectedAnswer;
+import io.nyala.benchmark.tpc.QueryAnswer;
+import io.nyala.benchmark.tpc.TpcData;
+import io.nyala.benchmark.tpc.TpcEngines;
+import io.nyala.benchmark.tpc.TpcSuite;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Compares every query of a suite with DuckDB. Small tables need no exchanges, so each query also runs with the rules
+ * disabled that avoid a shuffle. -Dtpc.dataDirectory keeps the generated files between runs.
+ */
+public abstract class TpcSuiteTest {
+    private static final int WORKER_COUNT = 4;
+    private static final double SCALE_FACTOR = Double.parseDouble(System.getProperty("tpc.scaleFactor", "0.01"));
+    private static final long HEAP_BYTES = (SCALE_FACTOR < 1 ? 1L : 3L) << 30;
+
+    protected abstract TpcSuite createSuite(double scaleFactor);
+
+    @TestFactory
+    Stream<DynamicTest> matchesDuckDb(@TempDir Path directory) throws Exception {
+        TpcSuite suite = createSuite(SCALE_FACTOR);
+        TpcData data = new TpcData(
+                suite,
+                Path.of(System.getProperty(
+                        "tpc.dataDirectory", directory.resolve("data").toString())));
+        data.generateFiles();
+        Connection duckDb = TpcEngines.openDuckDb(data);
+        LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), WORKER_COUNT, 1, HEAP_BYTES, Map.of());
+        List<Path> importDirectories = cluster.getWorkerNames().stream()
+                .map(cluster::getImportDirectory)
+                .toList();
+        List<Connection> sessions = List.of(cluster.openConnection(0), cluster.openConnection(1));
+        for (Connection session : sessions) {
+            TpcEngines.prepareNyala(data, session, importDirectories);
+        }
+        LocalCluster.executeSql(
+                sessions.getLast(),
+                "SET disabled_optimizer_rules = 'replicate_scans,broadcast_joins,gather_small_inputs'");
+        return suite.readQueries().entrySet().stream()
+                .map(query -> dynamicTest("query " + query.getKey(), () -> {
+                    ExpectedAnswer expected = new ExpectedAnswer(duckDb, query.getValue());
+                    for (Connection session : sessions) {
+                        assertThat(expected.findDifference(QueryAnswer.fetchAnswer(session, query.getValue()), 0))
+                                .as("query %s in session %d", query.getKey(), sessions.indexOf(session))
+                                .isEmpty();
+                    }
+                }))
+                .onClose(() -> closeAll(List.of(sessions.getFirst(), sessions.getLast(), duckDb, cluster)));
+    }
+
+    private static void closeAll(List<AutoCloseable> resources) {
+        for (AutoCloseable resource : resources) {
+            try {
+                resource.close();
+            } catch (Exception e) {
+                throw new IllegalStateException("could not close " + resource, e);
+            }
+        }
+    }
+}
