@@ -1,5 +1,7 @@
 package io.nyala.parser;
 
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.Set;
 
 /** The keywords of PostgreSQL 15 that restrict the use of a word as a name. All arguments are in lower case. */
@@ -22,6 +24,11 @@ public final class Keywords {
             where window with within without year""");
 
     private Keywords() {}
+
+    /** Returns the words that cannot name a table or a column, in alphabetical order. */
+    public static List<String> listRestrictedWords() {
+        return Stream.concat(RESERVED.stream(), FUNCTION_NAME_ONLY.stream()).sorted().toList();
+    }
 
     public static boolean isReserved(String word) {
         return RESERVED.contains(word);

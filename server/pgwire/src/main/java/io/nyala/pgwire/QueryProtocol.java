@@ -143,7 +143,7 @@ final class QueryProtocol {
         ResultFormats parameterFormats = readFormats(message);
         int valueCount = message.readUnsignedShort();
         parameterFormats.checkCount(valueCount, "parameters");
-        List<DataType> types = session.getParameterTypes(statementName, valueCount);
+        List<DataType> types = session.getParameterTypes(statementName);
         if (types.size() != valueCount) {
             throw new NyalaException(
                     SqlState.PROTOCOL_VIOLATION,

@@ -27,8 +27,8 @@ public interface ClientSession extends AutoCloseable {
      */
     void prepareStatement(String statementName, String sql, List<DataType> declaredTypes);
 
-    /** Returns the types of a statement's parameters, given that the client is binding valueCount values. */
-    List<DataType> getParameterTypes(String statementName, int valueCount);
+    
+    List<DataType> getParameterTypes(String statementName);
 
     StatementDescription describeStatement(String statementName);
 

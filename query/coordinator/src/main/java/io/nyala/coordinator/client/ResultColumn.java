@@ -1,5 +1,6 @@
 package io.nyala.coordinator.client;
 
+import java.util.Arrays;
 import io.nyala.vector.DataType;
 import java.util.List;
 
@@ -12,6 +13,10 @@ import java.util.List;
 public record ResultColumn(String name, DataType type, long tableOid, int columnNumber) {
     public ResultColumn(String name, DataType type) {
         this(name, type, 0, 0);
+    }
+
+    public static List<ResultColumn> ofText(String... names) {
+        return Arrays.stream(names).map(name -> new ResultColumn(name, DataType.TEXT)).toList();
     }
 
     public static List<DataType> getTypes(List<ResultColumn> columns) {

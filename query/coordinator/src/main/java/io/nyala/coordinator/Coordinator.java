@@ -1,0 +1,74 @@
+package io.nyala.coordinator;
+
+import io.nyala.execution.ExecutionEngine;
+import io.nyala.coordinator.history.QueryHistory;
+import io.nyala.coordinator.attempt.QueryRunner;
+import io.nyala.coordinator.system.CatalogView;
+import java.util.List;
+import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.coordinator.client.ClientSession;
+import io.nyala.coordinator.statement.Commands;
+import io.nyala.execution.ExecutionConfig;
+import io.nyala.storage.FileStore;
+import io.nyala.common.Futures;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.nyala.health.MembershipService;
+import io.nyala.metadata.MetadataService;
+import io.nyala.common.NyalaException;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.nyala.metadata.Role;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.coordinator.security.ScramVerifier;
+import io.nyala.coordinator.session.Services;
+import io.nyala.coordinator.session.Session;
+import io.nyala.coordinator.client.SessionProvider;
+import java.util.Set;
+import io.nyala.common.SqlState;
+/** Opens the sessions of the clients of one worker. */
+public final class Coordinator implements SessionProvider {
+    private final Services services;
+
+    /** Registers the worker's handlers for queries and their history with transport. */
+    public Coordinator(RpcTransport transport, MembershipService membership, MetadataService metadata, FileStore fileStore, ExecutionEngine engine, ExecutionConfig executionConfig, Path spoolDirectory) {
+        services = new Services(
+                metadata,
+                membership,
+                fileStore,
+                new QueryRunner(transport, membership, metadata, engine, spoolDirectory),
+                new QueryHistory(transport, membership),
+                executionConfig.queryMemoryLimitBytes());
+    }
+
+    public QueryRunner getQueryRunner() {
+        return services.runner();
+    }
+
+    public QueryHistory getQueryHistory() {
+        return services.history();
+    }
+
+    /** Sees every acknowledged change of roles, or the last known roles if the fence cannot be reached. */
+    @Override
+    public Optional<ScramVerifier> findVerifier(String userName) {
+        return Futures.awaitResult(services.metadata().getFencedSnapshot(0, true))
+                .findRole(userName)
+                .filter(Role::canLogin)
+                .map(Role::scramVerifier)
+                .flatMap(ScramVerifier::parseText);
+    }
+
+    @Override
+    public ClientSession openSession(String userName, Map<String, String> startupParameters, ClientChannel channel) {
+        Map<String, String> startupSettings = new LinkedHashMap<>(startupParameters);
+        String databaseName = startupSettings.remove("database");
+        if (databaseName != null && !List.of("", userName, CatalogView.DATABASE_NAME).contains(databaseName)) {
+            throw new NyalaException(SqlState.INVALID_CATALOG_NAME, "database \"" + databaseName + "\" does not exist")
+                    .withHint("A cluster has one database, named \"" + CatalogView.DATABASE_NAME + "\".");
+        }
+        Role role = services.metadata().getSnapshot().findRole(userName)
+                .orElseThrow(() -> new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + userName + "\" does not exist"));
+        return new Session(services, Commands::createCommand, role, startupSettings, channel);
+    }
+}

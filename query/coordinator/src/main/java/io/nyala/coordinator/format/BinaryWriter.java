@@ -1,0 +1,109 @@
+package io.nyala.coordinator.format;
+
+import java.math.BigDecimal;
+import com.google.protobuf.ByteString;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import java.util.HexFormat;
+import io.nyala.vector.Interval;
+import java.util.List;
+import io.nyala.vector.LongVector;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.nyala.vector.TypeKind;
+import java.util.UUID;
+import static java.util.Objects.requireNonNull;
+import io.nyala.coordinator.format.ValueFormat.ValueWriter;
+
+/** PostgreSQL's binary output functions. */
+final class BinaryWriter {
+    /** Binary dates and timestamps count from 2000-01-01. */
+    static final int EPOCH_DAY = 10_957;
+
+    static final long EPOCH_MICROS = EPOCH_DAY * Interval.MICROS_PER_DAY;
+
+    private BinaryWriter() {}
+
+    static ValueWriter createWriter(DataType type, FlatVector vector) {
+        if (vector instanceof LongVector longs && type.kind() != TypeKind.NUMERIC) {
+            return (row, output) -> writeInteger(type.kind(), longs.values()[row], output);
+        }
+        if (vector instanceof BytesVector bytes && type.kind() != TypeKind.UUID && type.kind() != TypeKind.CHAR) {
+            return createBytesWriter(bytes);
+        }
+        return (row, output) -> writeValue(type, requireNonNull(vector.getValue(type, row)), output);
+    }
+
+    static ValueWriter createBytesWriter(BytesVector vector) {
+        return (row, output) -> output.writeBytes(vector.data(), vector.starts()[row], vector.lengths()[row]);
+    }
+
+    private static void writeValue(DataType type, Object value, OutputBuffer output) {
+        switch (value) {
+            case Boolean flag -> output.writeByte(flag ? 1 : 0);
+            case Long number -> writeInteger(type.kind(), number, output);
+            case Double number when type.kind() == TypeKind.REAL -> output.writeInt(Float.floatToIntBits(number.floatValue()));
+            case Double number -> output.writeLong(Double.doubleToLongBits(number));
+            case BigDecimal number -> BinaryNumeric.writeNumeric(number, output);
+            case String text -> writeString(type, text, output);
+            case ByteString bytes -> output.writeBytes(bytes.toByteArray());
+            case Interval interval -> {
+                output.writeLong(interval.micros());
+                output.writeInt(interval.days());
+                output.writeInt(interval.months());
+            }
+            case List<?> elements when type.kind() == TypeKind.ARRAY -> writeArray(type.getElementType(), elements, output);
+            case List<?> fields -> writeRecord(type.children(), fields, output);
+            default -> throw new IllegalArgumentException("unexpected value class " + value.getClass());
+        }
+    }
+
+    private static void writeInteger(TypeKind kind, long value, OutputBuffer output) {
+        switch (kind) {
+            case BOOLEAN -> output.writeByte((int) value);
+            case SMALLINT -> output.writeShort((int) value);
+            case BIGINT, TIME -> output.writeLong(value);
+            case DATE -> output.writeInt((int) (value - EPOCH_DAY));
+            case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(value - EPOCH_MICROS);
+            default -> output.writeInt((int) value);
+        }
+    }
+
+    private static void writeString(DataType type, String text, OutputBuffer output) {
+        switch (type.kind()) {
+            case UUID -> output.writeBytes(HexFormat.of().parseHex(text.replace("-", "")));
+            case CHAR -> output.writeText(text + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length()))));
+            default -> output.writeText(text);
+        }
+    }
+
+    private static void writeArray(DataType elementType, List<?> elements, OutputBuffer output) {
+        output.writeInt(elements.isEmpty() ? 0 : 1);
+        output.writeInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0);
+        output.writeInt(elementType.getOid());
+        if (!elements.isEmpty()) {
+            output.writeInt(elements.size());
+            output.writeInt(1);
+        }
+        elements.forEach(element -> writeSizedValue(elementType, element, output));
+    }
+
+    private static void writeRecord(List<DataType> fieldTypes, List<?> fields, OutputBuffer output) {
+        output.writeInt(fields.size());
+        for (int index = 0; index < fields.size(); index++) {
+            output.writeInt(fieldTypes.get(index).getOid());
+            writeSizedValue(fieldTypes.get(index), fields.get(index), output);
+        }
+    }
+
+    private static void writeSizedValue(DataType type, @Nullable Object value, OutputBuffer output) {
+        if (value == null) {
+            output.writeInt(-1);
+            return;
+        }
+        int lengthOffset = output.reserveInt();
+        writeValue(type, value, output);
+        output.setInt(lengthOffset, output.getLength() - lengthOffset - 4);
+    }
+}

@@ -1,0 +1,23 @@
+package io.nyala.coordinator.format;
+
+import java.nio.ByteBuffer;
+import io.nyala.vector.DataType;
+import io.nyala.function.EvaluationContext;
+import io.nyala.vector.FlatVector;
+import io.nyala.function.TextFormat;
+/** PostgreSQL's text and binary formats. context supplies the time zone and the names of catalog objects. */
+public record PgValueFormat(EvaluationContext context) implements ValueFormat {
+    @Override
+    public ValueWriter createWriter(DataType type, boolean isBinary, FlatVector vector) {
+        return isBinary
+                ? BinaryWriter.createWriter(type, vector)
+                : BinaryWriter.createBytesWriter(TextFormat.formatVector(type, vector, context));
+    }
+
+    @Override
+    public Object readValue(DataType type, boolean isBinary, ByteBuffer input) {
+        return isBinary
+                ? new BinaryReader(context).readValue(type, input)
+                : TextFormat.parseValue(type, BinaryReader.readText(input), context);
+    }
+}

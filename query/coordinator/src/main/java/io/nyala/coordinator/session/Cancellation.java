@@ -1,0 +1,100 @@
+package io.nyala.coordinator.session;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import io.nyala.common.Futures;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.util.concurrent.TimeUnit;
+/** Lets other threads and the statement timeout end what a session's thread is waiting for. */
+public final class Cancellation {
+    private @Nullable NyalaException reason;
+    private boolean isRequestActive;
+    private boolean isPermanent;
+    private @Nullable Consumer<NyalaException> handler;
+    private @Nullable CompletableFuture<?> timer;
+
+    /** Throws if the statement has been cancelled. */
+    public synchronized void checkNotCancelled() {
+        if (reason != null) {
+            throw reason;
+        }
+    }
+
+    /** Waits for future, or throws on cancellation. It does not cancel future itself. */
+    public <T> T awaitResult(CompletableFuture<T> future) {
+        CompletableFuture<T> copy = future.copy();
+        return runCancellable(copy::completeExceptionally, () -> Futures.awaitResult(copy));
+    }
+
+    /** Runs body. A cancellation meanwhile calls cancelHandler, which must make body return and must not block. */
+    <T> T runCancellable(Consumer<NyalaException> cancelHandler, Supplier<T> body) {
+        synchronized (this) {
+            checkNotCancelled();
+            handler = cancelHandler;
+        }
+        try {
+            return body.get();
+        } finally {
+            synchronized (this) {
+                handler = null;
+            }
+        }
+    }
+
+    /** Starts the timeout unless an earlier message of the same statement has. */
+    synchronized void beginStatement(long timeoutMillis) {
+        isRequestActive = true;
+        checkNotCancelled();
+        if (timeoutMillis > 0 && timer == null) {
+            CompletableFuture<Boolean> newTimer = new CompletableFuture<>();
+            timer = newTimer;
+            newTimer.completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS).thenRun(() -> handleTimeout(newTimer));
+        }
+    }
+
+    synchronized void finishStatement() {
+        if (timer != null) {
+            timer.cancel(false);
+            timer = null;
+        }
+    }
+
+    /** Ends a query message or a pipeline. Cancel requests are ignored until the next statement begins. */
+    synchronized void finishRequest() {
+        finishStatement();
+        isRequestActive = false;
+        if (!isPermanent) {
+            reason = null;
+        }
+    }
+
+    synchronized void cancelStatement(String cause) {
+        if (isRequestActive) {
+            setReason(new NyalaException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause));
+        }
+    }
+
+    synchronized void cancelSession(NyalaException sessionReason) {
+        isPermanent = true;
+        setReason(sessionReason);
+    }
+
+    private synchronized void handleTimeout(CompletableFuture<?> expiredTimer) {
+        if (timer == expiredTimer) {
+            cancelStatement("statement timeout");
+        }
+    }
+
+    private void setReason(NyalaException newReason) {
+        if (reason != null) {
+            return;
+        }
+        reason = newReason;
+        if (handler != null) {
+            handler.accept(newReason);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.nyala.coordinator.session;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+/** A session's portals and cursors, which share one namespace. */
+public final class PortalRegistry {
+    private static final int MAX_PORTAL_COUNT = 1000;
+
+    private enum Lifetime {
+        TRANSACTION,
+        /** A cursor WITH HOLD whose transaction has not committed yet. */
+        SESSION_AFTER_COMMIT,
+        SESSION
+    }
+
+    private record Entry(StatementPortal portal, Lifetime lifetime) {}
+
+    private final Map<String, Entry> entries = new HashMap<>();
+    private List<StatementPortal> scriptPortals = List.of();
+
+    /** The empty name replaces the unnamed portal. */
+    public void addPortal(String name, StatementPortal portal, boolean isHoldable) {
+        if (name.isEmpty()) {
+            closePortal(name);
+        } else if (entries.containsKey(name)) {
+            throw new NyalaException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+        } else if (entries.size() >= MAX_PORTAL_COUNT) {
+            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_PORTAL_COUNT + " open cursors and portals");
+        }
+        entries.put(name, new Entry(portal, isHoldable ? Lifetime.SESSION_AFTER_COMMIT : Lifetime.TRANSACTION));
+    }
+
+    public StatementPortal getPortal(String name) {
+        Entry entry = entries.get(name);
+        if (entry == null) {
+            throw new NyalaException(SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
+        }
+        return entry.portal();
+    }
+
+    public void closePortal(String name) {
+        Entry entry = entries.remove(name);
+        if (entry != null) {
+            entry.portal().close();
+        }
+    }
+
+    public void closeAll() {
+        List.copyOf(entries.keySet()).forEach(this::closePortal);
+    }
+
+    /** Replaces the portals of the last query message, and frees the result of one that was interrupted. */
+    void setScriptPortals(List<StatementPortal> portals) {
+        scriptPortals.forEach(StatementPortal::close);
+        scriptPortals = portals;
+    }
+
+    void finishTransaction(boolean isCommitted) {
+        if (entries.isEmpty()) {
+            return;
+        }
+        Map.copyOf(entries).forEach((name, entry) -> {
+            if (entry.lifetime() == Lifetime.SESSION_AFTER_COMMIT && isCommitted) {
+                entries.put(name, new Entry(entry.portal(), Lifetime.SESSION));
+            } else if (entry.lifetime() != Lifetime.SESSION) {
+                closePortal(name);
+            }
+        });
+    }
+}

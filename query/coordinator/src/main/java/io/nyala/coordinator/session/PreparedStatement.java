@@ -1,0 +1,72 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.analyzer.Parameters;
+import java.util.ArrayList;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.client.StaleStatementException;
+import io.nyala.coordinator.client.StatementDescription;
+/** A parsed statement that can be bound many times. It is planned anew, with the bound values, at each execution. */
+public final class PreparedStatement {
+    private final @Nullable ParsedStatement parsed;
+    private final List<DataType> declaredTypes;
+    private @Nullable StatementDescription description;
+
+    /** @param parsed null for text without a statement */
+    public PreparedStatement(@Nullable ParsedStatement parsed, List<DataType> leadingTypes) {
+        this.parsed = parsed;
+        declaredTypes = new ArrayList<>(leadingTypes);
+        while (parsed != null && declaredTypes.size() < parsed.parameterCount()) {
+            declaredTypes.add(DataType.UNKNOWN);
+        }
+    }
+
+    public @Nullable ParsedStatement getParsedStatement() {
+        return parsed;
+    }
+
+    /** Analyzes the statement only if a type has to be inferred. */
+    public List<DataType> getParameterTypes(Session session) {
+        return declaredTypes.contains(DataType.UNKNOWN) ? getDescription(session).parameterTypes() : declaredTypes;
+    }
+
+    /** Analyzes the statement on the first call. Later executions must return the same columns. */
+    public StatementDescription getDescription(Session session) {
+        if (description == null) {
+            description = describeStatement(session);
+        }
+        return description;
+    }
+
+    /** Throws if columns differ from those that the client may have been told. */
+    public void checkColumns(List<ResultColumn> columns) {
+        List<ResultColumn> expectedColumns = description == null ? null : description.columns();
+        if (expectedColumns != null && !getSignature(expectedColumns).equals(getSignature(columns))) {
+            throw new StaleStatementException();
+        }
+    }
+
+    private StatementDescription describeStatement(Session session) {
+        if (parsed == null) {
+            return new StatementDescription(replaceUnknownTypes(declaredTypes), null);
+        }
+        session.beginStatement(parsed.statement());
+        StatementContext context = new StatementContext(session, parsed.text(), new Parameters.Declared(declaredTypes));
+        Command command = session.createCommand(parsed.statement());
+        List<ResultColumn> columns = command.describeColumns(context).orElse(null);
+        command.analyzeParameters(context);
+        return new StatementDescription(replaceUnknownTypes(context.getInferredTypes().orElse(declaredTypes)), columns);
+    }
+
+    private static List<DataType> replaceUnknownTypes(List<DataType> types) {
+        return types.stream().map(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type).toList();
+    }
+
+    private static List<Map.Entry<String, Integer>> getSignature(List<ResultColumn> columns) {
+        return columns.stream().map(column -> Map.entry(column.name(), column.type().getOid())).toList();
+    }
+}

@@ -1,0 +1,57 @@
+package io.nyala.coordinator.session;
+
+import java.util.ArrayList;
+import io.nyala.vector.Batch;
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.Column;
+import io.nyala.vector.DataType;
+import java.util.List;
+import io.nyala.metadata.TableMetadata;
+/** Rows that INSERT ... VALUES statements have added to one table, and that are not yet in a file. */
+final class RowBuffer {
+    private final TableMetadata table;
+    private final List<DataType> types;
+    private final List<Batch> batches = new ArrayList<>();
+    private final List<List<Object>> openRows = new ArrayList<>();
+    private long byteCount;
+
+    RowBuffer(TableMetadata table) {
+        this.table = table;
+        types = table.getColumns().stream().map(Column::type).toList();
+    }
+
+    TableMetadata getTable() {
+        return table;
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    void addRow(List<Object> row) {
+        openRows.add(row);
+        for (Object value : row) {
+            byteCount += switch (value) {
+                case String text -> 16 + text.length();
+                case ByteString bytes -> 16 + bytes.size();
+                case List<?> elements -> 32 * (elements.size() + 1L);
+                case null, default -> 16;
+            };
+        }
+        if (openRows.size() == Batch.TARGET_ROW_COUNT) {
+            closeBatch();
+        }
+    }
+
+    List<Batch> getBatches() {
+        closeBatch();
+        return batches;
+    }
+
+    private void closeBatch() {
+        if (!openRows.isEmpty()) {
+            batches.add(Batch.fromRows(types, openRows));
+            openRows.clear();
+        }
+    }
+}

@@ -1,0 +1,279 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.analyzer.Parameters;
+import io.nyala.metadata.CommitResult;
+import java.time.temporal.ChronoUnit;
+import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.coordinator.client.ClientSession;
+import io.nyala.vector.DataType;
+import io.nyala.function.EvaluationContext;
+import java.util.function.Function;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.coordinator.client.Notice;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.coordinator.format.PgValueFormat;
+import io.nyala.coordinator.client.Portal;
+import io.nyala.coordinator.client.ResultFormats;
+import io.nyala.metadata.Role;
+import io.nyala.function.SessionFunctions;
+import io.nyala.coordinator.setting.SessionSettings;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.parser.SqlParser;
+import io.nyala.common.SqlState;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.client.StatementDescription;
+import io.nyala.function.expression.Expression.Literal;
+
+/** The state of one client, and the boundaries of its transactions. */
+public final class Session implements ClientSession {
+    private final Services services;
+    private final Function<Statement, Command> commandFactory;
+    private final int roleId;
+    private final ClientChannel channel;
+    private final SessionSettings settings;
+    private final SessionFence fence;
+    private final Cancellation cancellation = new Cancellation();
+    private final StatementRegistry statements = new StatementRegistry();
+    private final PortalRegistry portals = new PortalRegistry();
+    private @Nullable Transaction transaction;
+
+    public Session(Services services, Function<Statement, Command> commandFactory, Role role, Map<String, String> startupSettings, ClientChannel channel) {
+        this.services = services;
+        this.commandFactory = commandFactory;
+        this.channel = channel;
+        roleId = role.id();
+        settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
+        fence = new SessionFence(services.metadata(), settings);
+    }
+
+    @Override
+    public List<Portal> openScript(String sql) {
+        statements.removeStatement("");
+        portals.closePortal("");
+        List<StatementPortal> scriptPortals = SqlParser.parseStatements(sql).stream()
+                .map(parsed -> new StatementPortal(this, new PreparedStatement(parsed, List.of()), Parameters.NONE, ResultFormats.TEXT))
+                .toList();
+        portals.setScriptPortals(scriptPortals);
+        return List.copyOf(scriptPortals);
+    }
+
+    @Override
+    public void prepareStatement(String statementName, String sql, List<DataType> declaredTypes) {
+        statements.removeStatement("");
+        List<ParsedStatement> parsed = SqlParser.parseStatements(sql);
+        if (parsed.size() > 1) {
+            throw new NyalaException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        PreparedStatement statement = new PreparedStatement(parsed.isEmpty() ? null : parsed.getFirst(), declaredTypes);
+        if (!statementName.isEmpty()) {
+            // The unnamed statement is executed at once, so its errors can wait and save one analysis.
+            statement.getDescription(this);
+        }
+        statements.addStatement(statementName, statement);
+    }
+
+    @Override
+    public List<DataType> getParameterTypes(String statementName) {
+        return statements.getStatement(statementName).getParameterTypes(this);
+    }
+
+    @Override
+    public StatementDescription describeStatement(String statementName) {
+        return statements.getStatement(statementName).getDescription(this);
+    }
+
+    @Override
+    public void closeStatement(String statementName) {
+        statements.removeStatement(statementName);
+    }
+
+    @Override
+    public void bindPortal(String portalName, String statementName, List<Object> values, ResultFormats formats) {
+        PreparedStatement statement = statements.getStatement(statementName);
+        List<DataType> types = statement.getParameterTypes(this);
+        List<Literal> literals = IntStream.range(0, types.size()).mapToObj(index -> new Literal(values.get(index), types.get(index))).toList();
+        getTransaction();
+        portals.addPortal(portalName, new StatementPortal(this, statement, new Parameters.Bound(literals), formats), false);
+    }
+
+    @Override
+    public Portal getPortal(String portalName) {
+        return portals.getPortal(portalName);
+    }
+
+    @Override
+    public void closePortal(String portalName) {
+        portals.closePortal(portalName);
+    }
+
+    @Override
+    public void commitImplicitTransaction() {
+        if (transaction != null && !transaction.isBlock()) {
+            commitTransaction();
+        }
+        finishRequest();
+    }
+
+    @Override
+    public void failTransaction() {
+        if (transaction != null && transaction.isBlock()) {
+            transaction.markFailed();
+        } else {
+            rollbackTransaction();
+        }
+        finishRequest();
+    }
+
+    @Override
+    public TransactionStatus getTransactionStatus() {
+        if (transaction == null || !transaction.isBlock()) {
+            return TransactionStatus.IDLE;
+        }
+        return transaction.isFailed() ? TransactionStatus.FAILED : TransactionStatus.IN_TRANSACTION;
+    }
+
+    @Override
+    public Map<String, String> drainChangedSettings() {
+        return settings.drainChangedValues();
+    }
+
+    @Override
+    public PgValueFormat getValueFormat() {
+        long nowMicros = getNowMicros();
+        SessionFunctions functions = (name, arguments) -> createCatalogView(services.metadata().getSnapshot()).invokeFunction(name, arguments);
+        return new PgValueFormat(new EvaluationContext(settings.getZone(), getTransaction().getStartMicros(), nowMicros, functions));
+    }
+
+    @Override
+    public void cancelStatement() {
+        cancellation.cancelStatement("user request");
+    }
+
+    @Override
+    public void cancelSession(NyalaException reason) {
+        cancellation.cancelSession(reason);
+    }
+
+    @Override
+    public void close() {
+        rollbackTransaction();
+        portals.closeAll();
+        finishRequest();
+    }
+
+    public SessionSettings getSettings() {
+        return settings;
+    }
+
+    public StatementRegistry getStatements() {
+        return statements;
+    }
+
+    public PortalRegistry getPortals() {
+        return portals;
+    }
+
+    public Cancellation getCancellation() {
+        return cancellation;
+    }
+
+    public ClientChannel getChannel() {
+        return channel;
+    }
+
+    public Services getServices() {
+        return services;
+    }
+
+    public Command createCommand(Statement statement) {
+        return commandFactory.apply(statement);
+    }
+
+    /** Returns the current transaction, starting an implicit one if there is none. */
+    public Transaction getTransaction() {
+        if (transaction == null) {
+            transaction = new Transaction(services.metadata(), settings, getNowMicros());
+        }
+        return transaction;
+    }
+
+    /** Ends the transaction, also if the commit fails. Cancellation has no effect once the commit has been sent. */
+    public void commitTransaction() {
+        Transaction current = getTransaction();
+        StatementContext context = new StatementContext(this, "COMMIT", Parameters.NONE);
+        try {
+            if (current.hasChanges()) {
+                cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
+                context.getTrackedQuery();
+                context.flushRows();
+            }
+            current.commit().ifPresent(this::recordCommit);
+        } catch (RuntimeException e) {
+            context.finishStatement(e);
+            rollbackTransaction();
+            throw e;
+        }
+        context.finishStatement(null);
+        transaction = null;
+        portals.finishTransaction(true);
+    }
+
+    public void rollbackTransaction() {
+        if (transaction != null) {
+            transaction.rollback();
+            transaction = null;
+        }
+        portals.finishTransaction(false);
+    }
+
+    public void sendNotice(Notice notice) {
+        String threshold = settings.getValue(Setting.CLIENT_MIN_MESSAGES);
+        if (!threshold.equals("error") && (!threshold.equals("warning") || notice.severity() == Notice.Severity.WARNING)) {
+            channel.sendNotice(notice);
+        }
+    }
+
+    /** Throws if statement may not run now, and otherwise makes it cancellable. */
+    void beginStatement(Statement statement) {
+        boolean isRecovery = statement instanceof Statement.Commit
+                || statement instanceof Statement.Rollback
+                || statement instanceof Statement.RollbackToSavepoint;
+        if (getTransaction().isFailed() && !isRecovery) {
+            throw new NyalaException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+        cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
+    }
+
+    SessionFence getFence() {
+        return fence;
+    }
+
+    CatalogView createCatalogView(MetadataSnapshot committedSnapshot) {
+        return new CatalogView(getTransaction().applyChanges(committedSnapshot), roleId, new CatalogView.Environment(settings, channel.getProcessId(), services.membership(), services.history()));
+    }
+
+    static long getNowMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    private void recordCommit(CommitResult result) {
+        fence.recordVersion(result.version());
+        if (result.duplicateLabel()) {
+            sendNotice(Notice.ofInformation("the load label has already been committed, skipping this transaction"));
+        }
+    }
+
+    private void finishRequest() {
+        portals.setScriptPortals(List.of());
+        cancellation.finishRequest();
+    }
+}

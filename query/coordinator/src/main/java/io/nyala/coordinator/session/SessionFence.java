@@ -1,0 +1,50 @@
+package io.nyala.coordinator.session;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import org.jspecify.annotations.Nullable;
+import io.nyala.coordinator.setting.SessionSettings;
+import io.nyala.coordinator.setting.Setting;
+/** One session's use of the visibility fence, and the highest metadata version that it has seen or written. */
+final class SessionFence {
+    private record Poll(long startNanos, boolean allowsStale, CompletableFuture<MetadataSnapshot> result) {}
+
+    private final MetadataService metadata;
+    private final SessionSettings settings;
+    private long highestVersion;
+    private @Nullable Poll lastPoll;
+
+    SessionFence(MetadataService metadata, SessionSettings settings) {
+        this.metadata = metadata;
+        this.settings = settings;
+    }
+
+    /**
+     * Returns a snapshot with every sync commit that was acknowledged before requestNanos. The statements of one
+     * pipeline or query message arrive together, and therefore share a poll.
+     */
+    CompletableFuture<MetadataSnapshot> requestSnapshot(long requestNanos) {
+        long minVersion = Math.max(highestVersion, settings.getInteger(Setting.MIN_METADATA_VERSION));
+        boolean allowsStale = settings.isEnabled(Setting.ALLOW_STALE_READS);
+        Poll poll = lastPoll;
+        if (poll != null
+                && poll.startNanos() - requestNanos > 0
+                && poll.allowsStale() == allowsStale
+                && poll.result().state() == Future.State.SUCCESS) {
+            MetadataSnapshot local = metadata.getSnapshot();
+            if (local.getVersion() >= Math.max(minVersion, poll.result().resultNow().getVersion())) {
+                return CompletableFuture.completedFuture(local);
+            }
+        }
+        long startNanos = System.nanoTime();
+        CompletableFuture<MetadataSnapshot> result = metadata.getFencedSnapshot(minVersion, allowsStale);
+        lastPoll = new Poll(startNanos, allowsStale, result);
+        return result;
+    }
+
+    void recordVersion(long version) {
+        highestVersion = Math.max(highestVersion, version);
+    }
+}

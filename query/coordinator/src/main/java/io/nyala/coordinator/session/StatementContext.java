@@ -1,0 +1,282 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.coordinator.attempt.QueryRequest;
+import io.nyala.coordinator.attempt.QueryResult;
+import io.nyala.coordinator.attempt.RunOptions;
+import io.nyala.coordinator.history.TrackedQuery;
+import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.analyzer.AnalysisContext;
+import io.nyala.analyzer.Analyzer;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.analyzer.Parameters;
+import io.nyala.vector.Batch;
+import io.nyala.metadata.Change;
+import io.nyala.plan.ColumnAllocator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.nyala.vector.DataType;
+import io.nyala.function.EvaluationContext;
+import java.util.function.Function;
+import java.util.concurrent.Future;
+import java.util.List;
+import java.util.Map;
+import io.nyala.metadata.MetadataSnapshot;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import java.util.Objects;
+import java.util.Optional;
+import io.nyala.plan.PlanNode;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.QueryPlanner;
+import io.nyala.coordinator.setting.SessionSettings;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.common.SqlState;
+import java.util.function.Supplier;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.function.expression.Expression;
+
+/** One execution of a statement: its snapshot, its planning, and its entry in the query history. */
+public final class StatementContext {
+    private static final long MAX_BUFFERED_BYTES = 16 << 20;
+
+    private final Session session;
+    private final String text;
+    private final Parameters parameters;
+    private final long startMicros = Session.getNowMicros();
+    private @Nullable Scope scope;
+    private @Nullable TrackedQuery trackedQuery;
+
+    /** A plan with the scope that it was made in. */
+    public record Plan(Scope scope, PlannedQuery query) {}
+
+    StatementContext(Session session, String text, Parameters parameters) {
+        this.session = session;
+        this.text = text;
+        this.parameters = parameters;
+    }
+
+    public Session getSession() {
+        return session;
+    }
+
+    public Transaction getTransaction() {
+        return session.getTransaction();
+    }
+
+    public String getText() {
+        return text;
+    }
+
+    public Parameters getParameters() {
+        return parameters;
+    }
+
+    /** Whether the statement is only being described, so that its parameters have no values. */
+    public boolean isDescribing() {
+        return parameters instanceof Parameters.Declared;
+    }
+
+    /** Returns a context for the statement that EXECUTE names. */
+    public StatementContext withParameters(Parameters newParameters) {
+        StatementContext context = new StatementContext(session, text, newParameters);
+        context.trackedQuery = isDescribing() ? null : getTrackedQuery();
+        return context;
+    }
+
+    /** Returns the statement's fenced scope, which includes all earlier writes of the transaction. */
+    public Scope getScope() {
+        return planFenced(Function.identity());
+    }
+
+    /**
+     * Applies planner to the statement's scope. The first call runs planner on the local snapshot while the fence is
+     * being polled, and runs it again only if the fence finds a later version. No result or error of planner leaves
+     * before the fence is done.
+     */
+    public <T> T planFenced(Function<Scope, T> planner) {
+        if (scope == null && !isDescribing()) {
+            flushRows();
+        }
+        return planWithoutFlush(planner);
+    }
+
+    /** Like planFenced, for a statement that reads no rows and therefore need not see the buffered ones. */
+    public <T> T planWithoutFlush(Function<Scope, T> planner) {
+        if (scope != null) {
+            return planner.apply(scope);
+        }
+        MetadataSnapshot pinnedSnapshot = getTransaction().getPinnedSnapshot();
+        CompletableFuture<MetadataSnapshot> fence = pinnedSnapshot != null
+                ? CompletableFuture.completedFuture(pinnedSnapshot)
+                : session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
+        updateInfo(_ -> {});
+        MetadataSnapshot snapshot = fence.state() == Future.State.SUCCESS ? fence.resultNow() : session.getServices().metadata().getSnapshot();
+        Supplier<T> outcome = tryPlanning(snapshot, planner);
+        long waitStartNanos = System.nanoTime();
+        MetadataSnapshot fencedSnapshot = session.getCancellation().awaitResult(fence);
+        long fenceNanos = System.nanoTime() - waitStartNanos;
+        if (fencedSnapshot.getVersion() > snapshot.getVersion()) {
+            snapshot = fencedSnapshot;
+            outcome = tryPlanning(snapshot, planner);
+        }
+        long version = snapshot.getVersion();
+        session.getFence().recordVersion(version);
+        getTransaction().recordSnapshot(snapshot);
+        updateInfo(info -> info.setFenceNanos(fenceNanos).setMetadataVersion(version));
+        return outcome.get();
+    }
+
+    /** Applies planner to the local snapshot, for a statement whose result does not depend on the metadata. */
+    public <T> T planUnfenced(Function<Scope, T> planner) {
+        return tryPlanning(session.getServices().metadata().getSnapshot(), planner).get();
+    }
+
+    public Plan createPlan(Scope planScope, PlanNode root, List<Expression.Column> resultColumns) {
+        Services services = session.getServices();
+        PlanningContext planningContext = new PlanningContext(
+                planScope.getSnapshot(),
+                planScope.evaluationContext(),
+                planScope.columnAllocator(),
+                Math.max(1, services.membership().getView().getAvailableWorkers().size()),
+                services.queryMemoryBytes(),
+                session.getSettings().getDisabledRules());
+        return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, planningContext));
+    }
+
+    public RunOptions getRunOptions(boolean isRetryable, boolean isProfiled) {
+        SessionSettings settings = session.getSettings();
+        return new RunOptions(
+                isRetryable ? (int) settings.getInteger(Setting.MAX_QUERY_ATTEMPTS) : 1,
+                (int) settings.getInteger(Setting.INSTANCES_PER_NODE),
+                settings.isEnabled(Setting.HEDGING),
+                (int) settings.getInteger(Setting.NODE_OPENING_MICROS),
+                isProfiled);
+    }
+
+    /** Runs plan to completion. The caller closes the result. */
+    public QueryResult runPlan(Plan plan, RunOptions options) {
+        TrackedQuery query = getTrackedQuery();
+        QueryRequest request = new QueryRequest(plan.query(), plan.scope().getSnapshot(), plan.scope().evaluationContext(), options);
+        return session.getCancellation().runCancellable(query::cancelQuery, () -> session.getServices().runner().runQuery(request, query));
+    }
+
+    /** Waits for future, and cancels it if the statement is cancelled. */
+    public <T> T awaitResult(CompletableFuture<T> future) {
+        CompletableFuture<T> copy = future.copy();
+        getTrackedQuery().getCancellationFuture().thenAccept(copy::completeExceptionally);
+        try {
+            return session.getCancellation().awaitResult(copy);
+        } finally {
+            future.cancel(false);
+        }
+    }
+
+    /** @param commandName the statement's name in the error message */
+    public void checkWritable(String commandName) {
+        if (session.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)) {
+            throw new NyalaException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + commandName + " in a read-only transaction");
+        }
+    }
+
+    /** Validates changes and adds them to the transaction. A later getScope includes them. */
+    public void addChanges(List<? extends Change> changes) {
+        MetadataSnapshot snapshot = scope != null ? scope.committedSnapshot() : getUnfencedSnapshot();
+        getTransaction().addChanges(snapshot, changes);
+        if (scope != null) {
+            scope = createScope(snapshot);
+        }
+    }
+
+    public void addChange(Change change) {
+        addChanges(List.of(change));
+    }
+
+    public int allocateObjectId() {
+        return session.getServices().metadata().allocateObjectId();
+    }
+
+    /** Adds rows to the transaction's buffer for table, so that many small inserts become one file per partition. */
+    public void bufferRows(TableMetadata table, List<List<Object>> rows) {
+        Map<Integer, RowBuffer> buffers = getTransaction().getRowBuffers();
+        RowBuffer previous = buffers.get(table.getId());
+        if (previous != null && !previous.getTable().getColumns().equals(table.getColumns())) {
+            flushRows();
+        }
+        rows.forEach(buffers.computeIfAbsent(table.getId(), _ -> new RowBuffer(table))::addRow);
+        if (buffers.values().stream().mapToLong(RowBuffer::getByteCount).sum() > MAX_BUFFERED_BYTES) {
+            flushRows();
+        }
+    }
+
+    /** Writes the transaction's buffered rows to files. */
+    public void flushRows() {
+        Map<Integer, RowBuffer> buffers = getTransaction().getRowBuffers();
+        for (RowBuffer buffer : List.copyOf(buffers.values())) {
+            TableMetadata table = buffer.getTable();
+            List<Batch> batches = buffer.getBatches();
+            TableWriter writer = new TableWriter(this, table);
+            Plan plan = writer.planWrite(createScope(getUnfencedSnapshot()), batches::iterator, batches.stream().mapToLong(Batch::rowCount).sum());
+            writer.appendFiles(writer.runWrite(plan, getRunOptions(true, false)).files());
+            buffers.remove(table.getId());
+        }
+    }
+
+    /** Enters the statement into the query history on the first call. */
+    public TrackedQuery getTrackedQuery() {
+        if (trackedQuery == null) {
+            trackedQuery = session.getServices().history().startQuery(session.getSettings().getValue(Setting.SESSION_AUTHORIZATION), text);
+        }
+        return trackedQuery;
+    }
+
+    /** Returns nothing if the statement has not been analyzed. */
+    Optional<List<DataType>> getInferredTypes() {
+        return Optional.ofNullable(scope).map(current -> current.analyzer().getParameterTypes());
+    }
+
+    void finishStatement(@Nullable Throwable error) {
+        if (trackedQuery != null) {
+            trackedQuery.finishQuery(error == null ? null : NyalaException.from(error));
+            trackedQuery = null;
+        }
+    }
+
+    private MetadataSnapshot getUnfencedSnapshot() {
+        return Objects.requireNonNullElseGet(getTransaction().getPinnedSnapshot(), session.getServices().metadata()::getSnapshot);
+    }
+
+    /** Returns a supplier that gives the result of planner or throws its error. */
+    private <T> Supplier<T> tryPlanning(MetadataSnapshot snapshot, Function<Scope, T> planner) {
+        long startNanos = System.nanoTime();
+        try {
+            Scope candidate = createScope(snapshot);
+            T result = planner.apply(candidate);
+            return () -> {
+                scope = candidate;
+                return result;
+            };
+        } catch (NyalaException e) {
+            return () -> {
+                throw e;
+            };
+        } finally {
+            updateInfo(info -> info.setPlanningNanos(info.getPlanningNanos() + System.nanoTime() - startNanos));
+        }
+    }
+
+    private Scope createScope(MetadataSnapshot committedSnapshot) {
+        CatalogView catalog = session.createCatalogView(committedSnapshot);
+        EvaluationContext evaluationContext = new EvaluationContext(session.getSettings().getZone(), getTransaction().getStartMicros(), startMicros, catalog);
+        ColumnAllocator allocator = new ColumnAllocator();
+        Analyzer analyzer = new Analyzer(new AnalysisContext(
+                catalog.getSnapshot(), catalog.getSearchPath(), catalog.getRole().name(), catalog, evaluationContext, parameters, allocator));
+        return new Scope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
+    }
+
+    private void updateInfo(Consumer<QueryInfo.Builder> update) {
+        if (!isDescribing()) {
+            getTrackedQuery().updateInfo(update);
+        }
+    }
+}

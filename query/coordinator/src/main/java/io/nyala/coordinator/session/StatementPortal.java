@@ -1,0 +1,131 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.analyzer.Parameters;
+import io.nyala.parser.ast.Statement;
+import java.util.function.Supplier;
+import io.nyala.vector.Batch;
+import java.util.function.Consumer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import java.util.Optional;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.coordinator.client.Portal;
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.client.ResultFormats;
+import io.nyala.common.SqlState;
+import static java.util.Objects.requireNonNull;
+/** A portal of the protocol, or a cursor. It analyzes and runs its statement on first use. */
+public final class StatementPortal implements Portal {
+    private final Session session;
+    private final PreparedStatement prepared;
+    private final Parameters parameters;
+    private final ResultFormats formats;
+    private @Nullable Execution execution;
+    private @Nullable CommandResult result;
+    /** True while the statement runs, and after it has failed. */
+    private boolean isUnfinished;
+
+    private record Execution(Command command, StatementContext context, Optional<List<ResultColumn>> columns) {}
+
+    public StatementPortal(Session session, PreparedStatement prepared, Parameters parameters, ResultFormats formats) {
+        this.session = session;
+        this.prepared = prepared;
+        this.parameters = parameters;
+        this.formats = formats;
+    }
+
+    @Override
+    public boolean isEmptyStatement() {
+        return prepared.getParsedStatement() == null;
+    }
+
+    @Override
+    public Optional<List<ResultColumn>> describeColumns() {
+        return isEmptyStatement() ? Optional.empty() : getExecution().columns();
+    }
+
+    @Override
+    public ResultFormats getFormats() {
+        return formats;
+    }
+
+    @Override
+    public Optional<String> execute(long maxRowCount, Consumer<Batch> rowConsumer) {
+        CommandResult currentResult = getResult();
+        long rowCount = 0;
+        for (Batch batch : currentResult.rows().readRows(maxRowCount)) {
+            session.getCancellation().checkNotCancelled();
+            rowConsumer.accept(batch);
+            rowCount += batch.rowCount();
+        }
+        session.getCancellation().finishStatement();
+        if (rowCount == maxRowCount) {
+            return Optional.empty();
+        }
+        close();
+        return Optional.of(currentResult.isCounted() ? currentResult.tag() + " " + rowCount : currentResult.tag());
+    }
+
+    /** Runs the statement on the first call. A statement that has failed is never run again. */
+    public CommandResult getResult() {
+        session.beginStatement(requireNonNull(prepared.getParsedStatement()).statement());
+        if (isUnfinished) {
+            throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
+        }
+        if (result == null) {
+            Execution current = getExecution();
+            isUnfinished = true;
+            result = runStep(current.context(), () -> current.command().execute(current.context()));
+            current.context().finishStatement(null);
+            isUnfinished = false;
+        }
+        return result;
+    }
+
+    /** Frees the rows that have not been read. */
+    void close() {
+        if (execution != null && !isUnfinished) {
+            execution.context().finishStatement(null);
+        }
+        if (result != null) {
+            result.rows().close();
+            result = new CommandResult(result.tag(), result.isCounted(), RowSource.ofBatches(List.of()));
+        }
+    }
+
+    private Execution getExecution() {
+        if (execution == null) {
+            ParsedStatement parsed = requireNonNull(prepared.getParsedStatement());
+            session.beginStatement(parsed.statement());
+            StatementContext context = new StatementContext(session, redactText(parsed), parameters);
+            Command command = session.createCommand(parsed.statement());
+            execution = new Execution(command, context, runStep(context, () -> command.describeColumns(context).map(this::checkColumns)));
+        }
+        return execution;
+    }
+
+    private List<ResultColumn> checkColumns(List<ResultColumn> columns) {
+        prepared.checkColumns(columns);
+        formats.checkCount(columns.size(), "result columns");
+        return columns;
+    }
+
+    private static <T> T runStep(StatementContext context, Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
+            context.finishStatement(e);
+            throw e;
+        }
+    }
+
+    /** Returns the text for the query history, which must hold no password. */
+    private static String redactText(ParsedStatement parsed) {
+        return switch (parsed.statement()) {
+            case Statement.CreateRole role when role.options().password() != null -> "CREATE ROLE " + role.name() + " PASSWORD <redacted>";
+            case Statement.AlterRole role when role.options().password() != null -> "ALTER ROLE " + role.name() + " PASSWORD <redacted>";
+            default -> parsed.text();
+        };
+    }
+}

@@ -1,0 +1,187 @@
+package io.nyala.coordinator.session;
+
+import java.util.ArrayList;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitResult;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import java.util.Optional;
+import io.nyala.coordinator.setting.SessionSettings;
+import java.util.Set;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.TableMetadata;
+/** The uncommitted work of a session. Nothing of it is visible elsewhere before commit, which is one catalog commit. */
+public final class Transaction {
+    private record Savepoint(String name, int changeCount, int writeCount, Set<Change.RecordLabel> labels, SessionSettings.State settings) {}
+
+    private final MetadataService metadata;
+    private final SessionSettings settings;
+    private final SessionSettings.State initialSettings;
+    private final long startMicros;
+    private final List<Change> changes = new ArrayList<>();
+    private final List<Long> writeIds = new ArrayList<>();
+    private final Set<Change.RecordLabel> labels = new LinkedHashSet<>();
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final Map<Integer, RowBuffer> rowBuffers = new LinkedHashMap<>();
+    private boolean isBlock;
+    private boolean isFailed;
+    private boolean hasReadSnapshot;
+    private @Nullable MetadataSnapshot pinnedSnapshot;
+    /** The last argument and result of applyChanges. */
+    private @Nullable MetadataSnapshot baseSnapshot;
+
+    private @Nullable MetadataSnapshot changedSnapshot;
+
+    Transaction(MetadataService metadata, SessionSettings settings, long startMicros) {
+        this.metadata = metadata;
+        this.settings = settings;
+        this.startMicros = startMicros;
+        initialSettings = settings.getState();
+    }
+
+    /** Whether BEGIN started this transaction. Otherwise it ends with the query message or the pipeline. */
+    public boolean isBlock() {
+        return isBlock;
+    }
+
+    /** Turns this transaction into a block, whose modes no longer follow the session's defaults. */
+    public void beginBlock() {
+        isBlock = true;
+        for (Setting mode : List.of(Setting.TRANSACTION_ISOLATION, Setting.TRANSACTION_READ_ONLY)) {
+            settings.setValue(mode, settings.getValue(mode), true);
+        }
+    }
+
+    public boolean isFailed() {
+        return isFailed;
+    }
+
+    public boolean hasReadSnapshot() {
+        return hasReadSnapshot;
+    }
+
+    public boolean hasChanges() {
+        return !changes.isEmpty() || !rowBuffers.isEmpty();
+    }
+
+    /** Makes the commit close writeId, or a rollback abort it. */
+    public void addWrite(long writeId) {
+        writeIds.add(writeId);
+    }
+
+    /** Applies the session's load label, if it has one, to a table that this transaction writes. */
+    public void labelWrite(TableMetadata table) {
+        String label = settings.getValue(Setting.LOAD_LABEL);
+        if (!label.isEmpty()) {
+            labels.add(new Change.RecordLabel(table.getId(), label));
+        }
+    }
+
+    /** The caller must have flushed the row buffers. */
+    public void addSavepoint(String name) {
+        savepoints.add(new Savepoint(name, changes.size(), writeIds.size(), Set.copyOf(labels), settings.getState()));
+    }
+
+    public void releaseSavepoint(String name) {
+        savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+    }
+
+    public void rollbackToSavepoint(String name) {
+        int index = findSavepoint(name);
+        Savepoint savepoint = savepoints.get(index);
+        savepoints.subList(index + 1, savepoints.size()).clear();
+        discardWork(savepoint.changeCount(), savepoint.writeCount());
+        labels.retainAll(savepoint.labels());
+        settings.restoreState(savepoint.settings());
+        isFailed = false;
+    }
+
+    long getStartMicros() {
+        return startMicros;
+    }
+
+    void markFailed() {
+        isFailed = true;
+    }
+
+    /** Returns the snapshot that all statements read under REPEATABLE READ, once the first has run. */
+    @Nullable MetadataSnapshot getPinnedSnapshot() {
+        return pinnedSnapshot;
+    }
+
+    void recordSnapshot(MetadataSnapshot snapshot) {
+        hasReadSnapshot = true;
+        if (settings.getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
+            pinnedSnapshot = snapshot;
+        }
+    }
+
+    /** Returns committedSnapshot with this transaction's changes. Throws if they conflict with it. */
+    MetadataSnapshot applyChanges(MetadataSnapshot committedSnapshot) {
+        if (changes.isEmpty()) {
+            return committedSnapshot;
+        }
+        if (changedSnapshot == null || baseSnapshot != committedSnapshot) {
+            changedSnapshot = committedSnapshot.withUncommitted(changes);
+            baseSnapshot = committedSnapshot;
+        }
+        return changedSnapshot;
+    }
+
+    /** Validates newChanges against committedSnapshot and the earlier changes, and adds them. */
+    void addChanges(MetadataSnapshot committedSnapshot, List<? extends Change> newChanges) {
+        changedSnapshot = applyChanges(committedSnapshot).withUncommitted(newChanges);
+        baseSnapshot = committedSnapshot;
+        changes.addAll(newChanges);
+    }
+
+    Map<Integer, RowBuffer> getRowBuffers() {
+        return rowBuffers;
+    }
+
+    /** Returns nothing if there was nothing to commit. The caller must have flushed the row buffers. */
+    Optional<CommitResult> commit() {
+        boolean isSync = settings.isEnabled(Setting.SYNC_MODE);
+        Optional<CommitResult> result = Optional.empty();
+        if (changes.isEmpty()) {
+            discardWork(0, 0);
+        } else {
+            // From here on the catalog decides about the writes, so a later rollback must not abort them.
+            List<Long> committedWriteIds = List.copyOf(writeIds);
+            writeIds.clear();
+            changes.addAll(labels);
+            result = Optional.of(metadata.commitChanges(changes, committedWriteIds, isSync));
+        }
+        settings.clearLocalValues();
+        return result;
+    }
+
+    void rollback() {
+        discardWork(0, 0);
+        settings.restoreState(initialSettings);
+    }
+
+    private void discardWork(int keptChangeCount, int keptWriteCount) {
+        changes.subList(keptChangeCount, changes.size()).clear();
+        List<Long> discardedWriteIds = writeIds.subList(keptWriteCount, writeIds.size());
+        discardedWriteIds.forEach(metadata::abortWrite);
+        discardedWriteIds.clear();
+        rowBuffers.clear();
+        changedSnapshot = null;
+    }
+
+    private int findSavepoint(String name) {
+        int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+        if (index < 0) {
+            throw new NyalaException(SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+        }
+        return index;
+    }
+}

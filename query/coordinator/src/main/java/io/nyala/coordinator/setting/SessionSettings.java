@@ -1,0 +1,169 @@
+package io.nyala.coordinator.setting;
+
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import io.nyala.optimizer.OptionalRule;
+import java.util.regex.Pattern;
+import java.util.Set;
+import io.nyala.common.SqlState;
+import io.nyala.function.TextFormat;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+/** The values of one session's settings. Thread-safe, because functions read and set them during a query. */
+public final class SessionSettings {
+    private static final int MAX_VALUE_LENGTH = 8192;
+    private static final Set<Setting> REPORTED_SETTINGS = EnumSet.of(
+            Setting.APPLICATION_NAME, Setting.CLIENT_ENCODING, Setting.DATE_STYLE, Setting.DEFAULT_TRANSACTION_READ_ONLY,
+            Setting.IN_HOT_STANDBY, Setting.INTEGER_DATETIMES, Setting.INTERVAL_STYLE, Setting.IS_SUPERUSER,
+            Setting.SERVER_ENCODING, Setting.SERVER_VERSION, Setting.SESSION_AUTHORIZATION,
+            Setting.STANDARD_CONFORMING_STRINGS, Setting.TIME_ZONE);
+    private static final Pattern STARTUP_OPTION = Pattern.compile("\\G\\s*(?:-c\\s*|--)([\\w.-]+)=((?:[^\\s\\\\]++|\\\\.)*+)\\s*");
+
+    /** The values at one moment, which a rollback restores. localValues last until the end of the transaction. */
+    public record State(Map<Setting, String> sessionValues, Map<Setting, String> localValues) {}
+
+    private final Map<Setting, String> resetValues = new EnumMap<>(Setting.class);
+    private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
+    private volatile State state = new State(Map.of(), Map.of());
+    private volatile Map.Entry<String, ZoneId> parsedZone = Map.entry("UTC", ZoneOffset.UTC);
+
+    /** @param startupValues by name, where "options" holds further ones as command-line switches */
+    public SessionSettings(String userName, boolean isSuperuser, Map<String, String> startupValues) {
+        resetValues.put(Setting.SESSION_AUTHORIZATION, userName);
+        resetValues.put(Setting.IS_SUPERUSER, isSuperuser ? "on" : "off");
+        startupValues.forEach((name, text) -> {
+            if (name.equals("options")) {
+                applyStartupOptions(text);
+            } else {
+                applyStartupValue(name, text);
+            }
+        });
+    }
+
+    public String getValue(Setting setting) {
+        State current = state;
+        String localValue = current.localValues().get(setting);
+        if (localValue != null) {
+            return localValue;
+        }
+        return switch (setting) {
+            case TRANSACTION_ISOLATION -> getValue(Setting.DEFAULT_TRANSACTION_ISOLATION);
+            case TRANSACTION_READ_ONLY -> getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY);
+            default -> current.sessionValues().getOrDefault(setting, getResetValue(setting));
+        };
+    }
+
+    public String getResetValue(Setting setting) {
+        return resetValues.getOrDefault(setting, setting.getDefaultValue());
+    }
+
+    public boolean isEnabled(Setting setting) {
+        return getValue(setting).equals("on");
+    }
+
+    public long getInteger(Setting setting) {
+        return Long.parseLong(getValue(setting));
+    }
+
+    public long getMillis(Setting setting) {
+        String value = getValue(setting);
+        return value.equals("0") ? 0 : Durations.parseMillis(value).orElseThrow();
+    }
+
+    public ZoneId getZone() {
+        String name = getValue(Setting.TIME_ZONE);
+        Map.Entry<String, ZoneId> zone = parsedZone;
+        if (!zone.getKey().equals(name)) {
+            zone = Map.entry(name, TextFormat.parseZone(name));
+            parsedZone = zone;
+        }
+        return zone.getValue();
+    }
+
+    /** Returns the schema names of search_path, with userName in place of $user. */
+    public List<String> getSearchPath(String userName) {
+        return SettingValues.splitIdentifiers(Setting.SEARCH_PATH.getSqlName(), getValue(Setting.SEARCH_PATH)).stream()
+                .map(name -> name.equals("$user") ? userName : name)
+                .toList();
+    }
+
+    public Set<OptionalRule> getDisabledRules() {
+        return SettingValues.parseRules(Setting.DISABLED_OPTIMIZER_RULES.getSqlName(), getValue(Setting.DISABLED_OPTIMIZER_RULES));
+    }
+
+    /** @param text null for the value that the session started with */
+    public synchronized void setValue(Setting setting, @Nullable String text, boolean isLocal) {
+        if (text == null && setting == Setting.SESSION_AUTHORIZATION) {
+            return;
+        }
+        String value = parseValue(setting, text == null ? getResetValue(setting) : text);
+        Map<Setting, String> sessionValues = new HashMap<>(state.sessionValues());
+        Map<Setting, String> localValues = new HashMap<>(state.localValues());
+        localValues.remove(setting);
+        boolean isTransactionMode = setting == Setting.TRANSACTION_ISOLATION || setting == Setting.TRANSACTION_READ_ONLY;
+        (isLocal || isTransactionMode ? localValues : sessionValues).put(setting, value);
+        state = new State(Map.copyOf(sessionValues), Map.copyOf(localValues));
+    }
+
+    public synchronized void resetAll() {
+        state = new State(Map.of(), state.localValues());
+    }
+
+    public State getState() {
+        return state;
+    }
+
+    public synchronized void restoreState(State savedState) {
+        state = savedState;
+    }
+
+    public synchronized void clearLocalValues() {
+        state = new State(state.sessionValues(), Map.of());
+    }
+
+    /** Returns the settings that clients track and whose values differ from those of the last call. */
+    public synchronized Map<String, String> drainChangedValues() {
+        Map<String, String> changedValues = new LinkedHashMap<>();
+        for (Setting setting : REPORTED_SETTINGS) {
+            String value = getValue(setting);
+            if (!value.equals(reportedValues.put(setting, value))) {
+                changedValues.put(setting.getSqlName(), value);
+            }
+        }
+        return changedValues;
+    }
+
+    private void applyStartupOptions(String options) {
+        Matcher matcher = STARTUP_OPTION.matcher(options);
+        int end = 0;
+        while (matcher.find()) {
+            applyStartupValue(matcher.group(1).replace('-', '_'), matcher.group(2).replaceAll("\\\\(.)", "$1"));
+            end = matcher.end();
+        }
+        if (!options.substring(end).isBlank()) {
+            throw new NyalaException(SqlState.SYNTAX_ERROR, "invalid startup option: " + options.substring(end))
+                    .withHint("Write each option as -c name=value.");
+        }
+    }
+
+    private void applyStartupValue(String name, String text) {
+        Setting setting = Setting.getByName(name);
+        resetValues.put(setting, parseValue(setting, text));
+    }
+
+    private static String parseValue(Setting setting, String text) {
+        if (text.length() > MAX_VALUE_LENGTH) {
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "value of parameter \"%s\" exceeds %d characters".formatted(setting.getSqlName(), MAX_VALUE_LENGTH));
+        }
+        return setting.parseValue(text);
+    }
+}

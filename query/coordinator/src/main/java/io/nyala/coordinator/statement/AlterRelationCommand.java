@@ -1,0 +1,94 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.analyzer.Analyzer;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.parser.ast.AlterAction;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import java.util.List;
+import io.nyala.metadata.NewFile;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.common.NyalaException;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.Schema;
+import io.nyala.coordinator.session.Services;
+import io.nyala.common.SqlState;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.TableMetadata;
+/** ALTER TABLE and ALTER VIEW. Each action sees the effect of the earlier ones. */
+record AlterRelationCommand(Statement.Alter alter) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        String tag = "ALTER " + alter.kind();
+        context.checkWritable(tag);
+        CatalogView catalog = context.getScope().catalog();
+        Relation relation = catalog.findRelation(alter.name()).orElse(null);
+        if (relation == null) {
+            Definitions.skipOrThrow(context, alter.ifExists(), CatalogView.createUndefinedRelationError(alter.name()));
+            return CommandResult.ofTag(tag);
+        }
+        if (alter.kind() == Statement.ObjectKind.VIEW) {
+            CatalogView.checkKind(relation, alter.kind());
+        }
+        catalog.checkOwner(relation);
+        for (AlterAction action : alter.actions()) {
+            applyAction(context, context.getScope().getSnapshot().findRelation(relation.getId()).orElseThrow(), action);
+        }
+        return CommandResult.ofTag(tag);
+    }
+
+    private static void applyAction(StatementContext context, Relation relation, AlterAction action) {
+        CatalogView catalog = context.getScope().catalog();
+        int id = relation.getId();
+        switch (action) {
+            case AlterAction.Rename rename -> context.addChange(new Change.RenameRelation(id, relation.getSchemaId(), rename.newName()));
+            case AlterAction.SetSchema move -> {
+                Schema schema = catalog.getCreationSchema(new QualifiedName(List.of(move.schemaName(), relation.getName()), 0));
+                context.addChange(new Change.RenameRelation(id, schema.id(), relation.getName()));
+            }
+            case AlterAction.SetOwner owner -> context.addChange(new Change.SetOwner(id, catalog.getAssumableRole(owner.roleName()).id()));
+            case AlterAction.AddColumn add -> addColumn(context, CatalogView.toTable(relation), add);
+            case AlterAction.DropColumn drop -> CatalogView.toTable(relation).findColumn(drop.name()).ifPresentOrElse(
+                    column -> context.addChange(new Change.DropColumn(id, column.id(), drop.isCascade())),
+                    () -> Definitions.skipOrThrow(context, drop.ifExists(), Definitions.createUndefinedColumnError(relation, drop.name())));
+            case AlterAction.RenameColumn rename -> context.addChange(new Change.RenameColumn(id, getColumnId(relation, rename.name()), rename.newName()));
+            case AlterAction.SetColumnType set -> context.addChange(new Change.AlterColumnType(id, getColumnId(relation, set.name()), Analyzer.resolveType(set.type())));
+            case AlterAction.SetNotNull set when set.isNotNull() -> throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "SET NOT NULL is not supported");
+            case AlterAction.SetNotNull set -> context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
+            case AlterAction.DropPartition drop -> PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
+            case AlterAction.ImportFiles files -> importFiles(context, CatalogView.toTable(relation), files.path());
+            case AlterAction.Compact _ -> throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COMPACT is not supported: small files are merged in the background");
+        }
+    }
+
+    private static int getColumnId(Relation relation, String columnName) {
+        return Definitions.getColumn(CatalogView.toTable(relation), columnName).id();
+    }
+
+    private static void addColumn(StatementContext context, TableMetadata table, AlterAction.AddColumn add) {
+        Column column = Definitions.createColumn(table.getNextColumnId(), add.column());
+        if (table.findColumn(column.name()).isPresent()) {
+            String message = "column \"%s\" of relation \"%s\" already exists".formatted(column.name(), table.getName());
+            Definitions.skipOrThrow(context, add.ifNotExists(), new NyalaException(SqlState.DUPLICATE_COLUMN, message));
+        } else {
+            context.addChange(new Change.AddColumn(table.getId(), column.id(), column.name(), column.type(), column.notNull()));
+        }
+    }
+
+    private static void importFiles(StatementContext context, TableMetadata table, String path) {
+        // The import directory is shared by all tables, so owning one table must not give access to it.
+        context.getScope().catalog().checkSuperuser("import files");
+        Services services = context.getSession().getServices();
+        long writeId = services.metadata().beginWrite();
+        context.getTransaction().addWrite(writeId);
+        Change.AddFiles files = context.awaitResult(services.fileStore().importFiles(table, path, writeId));
+        context.getTransaction().labelWrite(table);
+        context.addChange(files);
+        long rowCount = files.files().stream().mapToLong(NewFile::rowCount).sum();
+        context.getSession().sendNotice(Notice.ofInformation("imported %d files with %d rows".formatted(files.files().size(), rowCount)));
+    }
+}

@@ -1,0 +1,56 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.coordinator.session.Command;
+import io.nyala.parser.ast.Statement;
+
+/** Chooses the implementation of a statement. */
+public final class Commands {
+    private Commands() {}
+
+    public static Command createCommand(Statement statement) {
+        return switch (statement) {
+            case Statement.Select select -> new SelectCommand(select.query());
+            case Statement.Insert insert -> new InsertCommand(insert);
+            case Statement.Explain explain -> new ExplainCommand(explain);
+            case Statement.CopyFrom copy -> new CopyFromCommand(copy);
+            case Statement.CopyTo copy -> new CopyToCommand(copy);
+            case Statement.CreateTable create -> new CreateTableCommand(create);
+            case Statement.CreateTableAs create -> new CreateTableAsCommand(create);
+            case Statement.CreateView create -> new CreateViewCommand(create);
+            case Statement.CreateSchema create -> new CreateSchemaCommand(create);
+            case Statement.CreateIndex create -> new CreateIndexCommand(create);
+            case Statement.Drop drop -> new DropCommand(drop);
+            case Statement.Truncate truncate -> new TruncateCommand(truncate);
+            case Statement.Alter alter when alter.kind() == Statement.ObjectKind.SCHEMA -> new AlterSchemaCommand(alter);
+            case Statement.Alter alter -> new AlterRelationCommand(alter);
+            case Statement.Maintenance maintenance -> new MaintenanceCommand(maintenance);
+            case Statement.CallProcedure call -> new CallCommand(call);
+            case Statement.CreateRole create -> context -> RoleStatements.createRole(create, context);
+            case Statement.AlterRole alter -> context -> RoleStatements.alterRole(alter, context);
+            case Statement.GrantRoles grant -> context -> RoleStatements.grantRoles(grant, context);
+            case Statement.GrantPrivileges grant -> new GrantCommand(grant);
+            case Statement.SetVariable set -> context -> SettingStatements.setVariable(set, context);
+            case Statement.ResetVariable reset -> context -> SettingStatements.resetVariable(reset, context);
+            case Statement.ShowVariable show -> new ShowVariableCommand(show);
+            case Statement.ShowTables show -> new ShowTablesCommand(show);
+            case Statement.ShowSchemas _ -> new ShowSchemasCommand();
+            case Statement.ShowPartitions show -> new ShowPartitionsCommand(show);
+            case Statement.ShowCreate show -> new ShowCreateCommand(show);
+            case Statement.Describe describe -> new DescribeCommand(describe);
+            case Statement.Begin begin -> context -> TransactionStatements.beginBlock(begin, context);
+            case Statement.Commit commit -> context -> TransactionStatements.finishBlock(true, commit.isChained(), context);
+            case Statement.Rollback rollback -> context -> TransactionStatements.finishBlock(false, rollback.isChained(), context);
+            case Statement.SetTransaction set -> context -> TransactionStatements.setTransaction(set, context);
+            case Statement.Savepoint savepoint -> context -> TransactionStatements.addSavepoint(savepoint.name(), context);
+            case Statement.ReleaseSavepoint release -> context -> TransactionStatements.releaseSavepoint(release.name(), context);
+            case Statement.RollbackToSavepoint rollback -> context -> TransactionStatements.rollbackToSavepoint(rollback.name(), context);
+            case Statement.DeclareCursor declare -> new DeclareCursorCommand(declare);
+            case Statement.Fetch fetch -> new FetchCommand(fetch);
+            case Statement.Execute execute -> new ExecuteCommand(execute);
+            case Statement.CloseCursor close -> context -> SessionStatements.closeCursor(close, context.getSession());
+            case Statement.Prepare prepare -> context -> SessionStatements.prepareStatement(prepare, context.getSession());
+            case Statement.Deallocate deallocate -> context -> SessionStatements.deallocateStatement(deallocate, context.getSession());
+            case Statement.Discard discard -> context -> SessionStatements.discardState(discard, context.getSession());
+        };
+    }
+}

@@ -1,0 +1,58 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.metadata.Column;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.copy.CopyOptions;
+import io.nyala.coordinator.copy.CopyReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.Privilege;
+import io.nyala.coordinator.session.Scope;
+import java.util.Set;
+import io.nyala.common.SqlState;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.coordinator.session.TableWriter;
+import java.io.UncheckedIOException;
+import io.nyala.execution.write.WriteResult;
+/** COPY FROM STDIN. The input streams into the write, so it cannot be retried. */
+record CopyFromCommand(Statement.CopyFrom copy) implements Command {
+    /** The planner's estimate for an input whose size is unknown. */
+    private static final double ESTIMATED_ROW_COUNT = 1e6;
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        context.checkWritable("COPY FROM");
+        Scope scope = context.getScope();
+        TableMetadata table = scope.catalog().getTable(copy.table());
+        scope.catalog().checkPrivilege(table, Privilege.INSERT);
+        List<Column> columns = getInputColumns(table);
+        CopyOptions options = CopyOptions.parseOptions(copy.options(), true, columns.stream().map(Column::name).toList());
+        TableWriter writer = new TableWriter(context, table);
+        WriteResult result;
+        try (InputStream input = context.getSession().getChannel().beginCopyInput(options.isBinary(), columns.size())) {
+            CopyReader reader = new CopyReader(input, options, table, columns, scope.evaluationContext());
+            result = writer.runWrite(writer.planWrite(scope, () -> reader, ESTIMATED_ROW_COUNT), context.getRunOptions(false, false)).files();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        context.getTransaction().labelWrite(table);
+        writer.appendFiles(result);
+        return CommandResult.ofTag("COPY " + result.getRowCount());
+    }
+
+    private List<Column> getInputColumns(TableMetadata table) {
+        Set<Column> columns = new LinkedHashSet<>();
+        for (String name : copy.columnNames()) {
+            if (!columns.add(Definitions.getColumn(table, name))) {
+                throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+            }
+        }
+        return columns.isEmpty() ? table.getColumns() : List.copyOf(columns);
+    }
+}

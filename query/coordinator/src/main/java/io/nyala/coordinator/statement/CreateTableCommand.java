@@ -1,0 +1,23 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.metadata.Column;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+/** CREATE TABLE with a column list. */
+record CreateTableCommand(Statement.CreateTable create) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        context.checkWritable("CREATE TABLE");
+        if (!Definitions.skipExisting(context, create.name(), create.ifNotExists())) {
+            List<Column> columns = IntStream.range(0, create.columns().size())
+                    .mapToObj(index -> Definitions.createColumn(index + 1, create.columns().get(index)))
+                    .toList();
+            Definitions.createTable(context, create.name(), columns, create.partitionColumns());
+        }
+        return CommandResult.ofTag("CREATE TABLE");
+    }
+}

@@ -1,0 +1,65 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.coordinator.system.CatalogView;
+import java.util.ArrayList;
+import io.nyala.metadata.Change;
+import java.util.stream.Collectors;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import java.util.List;
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.Privilege;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import java.util.Set;
+import io.nyala.common.SqlState;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+/** GRANT and REVOKE of privileges on schemas, tables and views, which only their owners may run. */
+record GrantCommand(Statement.GrantPrivileges grant) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        String tag = grant.isRevoke() ? "REVOKE" : "GRANT";
+        context.checkWritable(tag);
+        CatalogView catalog = context.getScope().catalog();
+        Set<Privilege> privileges = resolvePrivileges();
+        List<Integer> granteeIds = grant.grantees().stream().map(name -> name.equals("public") ? Role.PUBLIC_ID : catalog.getRole(name).id()).toList();
+        List<Change> changes = new ArrayList<>();
+        for (QualifiedName name : grant.objects()) {
+            for (int objectId : getOwnedObjectIds(catalog, name)) {
+                granteeIds.forEach(granteeId -> changes.add(new Change.SetPrivileges(objectId, granteeId, privileges, !grant.isRevoke())));
+            }
+        }
+        context.addChanges(changes);
+        return CommandResult.ofTag(tag);
+    }
+
+    private Set<Privilege> resolvePrivileges() {
+        boolean isSchema = grant.target() == Statement.GrantTarget.SCHEMA;
+        Set<Privilege> allowed = isSchema ? CatalogView.SCHEMA_PRIVILEGES : CatalogView.RELATION_PRIVILEGES;
+        if (grant.privileges().isEmpty()) {
+            return allowed;
+        }
+        return grant.privileges().stream()
+                .map(name -> allowed.stream()
+                        .filter(privilege -> privilege.name().equals(name))
+                        .findFirst()
+                        .orElseThrow(() -> new NyalaException(SqlState.INVALID_GRANT_OPERATION, "invalid privilege type %s for %s".formatted(name, isSchema ? "schema" : "relation"))))
+                .collect(Collectors.toSet());
+    }
+
+    private List<Integer> getOwnedObjectIds(CatalogView catalog, QualifiedName name) {
+        if (grant.target() == Statement.GrantTarget.SCHEMA) {
+            Schema schema = catalog.getSchema(name.toString());
+            catalog.checkOwner(schema);
+            return List.of(schema.id());
+        }
+        List<Relation> relations = grant.target() == Statement.GrantTarget.TABLE
+                ? List.of(catalog.getRelation(name))
+                : catalog.getRelations(catalog.getSchema(name.toString()));
+        relations.forEach(catalog::checkOwner);
+        return relations.stream().map(Relation::getId).toList();
+    }
+}

@@ -1,0 +1,131 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.coordinator.attempt.AttemptProfile;
+import io.nyala.analyzer.AnalyzedQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.function.ConstantFolder;
+import io.nyala.function.EvaluationContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import io.nyala.plan.PlanNode;
+import io.nyala.metadata.Privilege;
+import io.nyala.parser.ast.Query;
+import io.nyala.coordinator.session.Scope;
+import io.nyala.common.SqlState;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.coordinator.session.TableWriter;
+import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.function.expression.Expression;
+
+/** INSERT and INSERT OVERWRITE. The rows of a plain VALUES list are buffered in the transaction. */
+final class InsertCommand implements Explainable {
+    private record Analyzed(TableMetadata table, AnalyzedQuery source) {}
+
+    private record Planned(TableMetadata table, Plan plan) {}
+
+    private final Statement.Insert insert;
+    private @Nullable Planned planned;
+
+    InsertCommand(Statement.Insert insert) {
+        this.insert = insert;
+    }
+
+    @Override
+    public void analyzeParameters(StatementContext context) {
+        context.planFenced(this::analyzeInsert);
+    }
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        context.checkWritable("INSERT");
+        if (!insert.isOverwrite() && isListOfValues()) {
+            Analyzed analyzed = context.planWithoutFlush(this::analyzeInsert);
+            if (analyzed.source().root() instanceof PlanNode.Values values) {
+                return createResult(bufferRows(context, analyzed.table(), values));
+            }
+        }
+        return createResult(runWrite(context, false).files().getRowCount());
+    }
+
+    @Override
+    public Plan getPlan(StatementContext context) {
+        return getPlanned(context).plan();
+    }
+
+    @Override
+    public AttemptProfile runProfiled(StatementContext context) {
+        context.checkWritable("INSERT");
+        return runWrite(context, true).profile();
+    }
+
+    /** Whether the source is a VALUES list without subqueries, which would have to see the buffered rows. */
+    private boolean isListOfValues() {
+        return !insert.source().hasClauses() && insert.source().body() instanceof Query.ValuesList;
+    }
+
+    private Analyzed analyzeInsert(Scope scope) {
+        TableMetadata table = scope.catalog().getTable(insert.table());
+        scope.catalog().checkPrivilege(table, Privilege.INSERT);
+        if (insert.isOverwrite()) {
+            scope.catalog().checkPrivilege(table, Privilege.DELETE);
+        }
+        return new Analyzed(table, scope.analyzer().analyzeInsertSource(table, insert.columnNames(), insert.source()));
+    }
+
+    private Planned getPlanned(StatementContext context) {
+        if (planned == null) {
+            context.flushRows();
+            planned = context.planFenced(scope -> {
+                Analyzed analyzed = analyzeInsert(scope);
+                AnalyzedQuery source = analyzed.source();
+                return new Planned(analyzed.table(), new TableWriter(context, analyzed.table()).planWrite(scope, source.root(), source.getResultColumns()));
+            });
+        }
+        return planned;
+    }
+
+    private TableWriter.Outcome runWrite(StatementContext context, boolean isProfiled) {
+        TableMetadata table = getPlanned(context).table();
+        TableWriter writer = new TableWriter(context, table);
+        TableWriter.Outcome outcome = writer.runWrite(getPlan(context), context.getRunOptions(true, isProfiled));
+        context.getTransaction().labelWrite(table);
+        if (insert.isOverwrite()) {
+            context.addChange(Change.OverwritePartitions.of(table, outcome.files().files(), outcome.files().statistics()));
+        } else {
+            writer.appendFiles(outcome.files());
+        }
+        return outcome;
+    }
+
+    private static int bufferRows(StatementContext context, TableMetadata table, PlanNode.Values values) {
+        EvaluationContext evaluationContext = context.getScope().evaluationContext();
+        List<List<Object>> rows = new ArrayList<>();
+        for (List<Expression> expressions : values.rows()) {
+            Object[] row = new Object[expressions.size()];
+            for (int index = 0; index < row.length; index++) {
+                row[index] = ConstantFolder.evaluateConstant(expressions.get(index), evaluationContext);
+                Column column = table.getColumns().get(index);
+                if (row[index] == null && column.notNull()) {
+                    throw new NyalaException(
+                            SqlState.NOT_NULL_VIOLATION,
+                            "null value in column \"%s\" of relation \"%s\" violates not-null constraint".formatted(column.name(), table.getName()));
+                }
+            }
+            rows.add(Arrays.asList(row));
+        }
+        context.getTransaction().labelWrite(table);
+        context.bufferRows(table, rows);
+        return rows.size();
+    }
+
+    private static CommandResult createResult(long rowCount) {
+        return CommandResult.ofTag("INSERT 0 " + rowCount);
+    }
+}

@@ -1,0 +1,78 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.coordinator.attempt.AttemptProfile;
+import io.nyala.coordinator.attempt.QueryResult;
+import io.nyala.analyzer.AnalyzedQuery;
+import io.nyala.coordinator.session.CommandResult;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.nyala.parser.ast.Query;
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.session.RowSource;
+import io.nyala.coordinator.session.Scope;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.coordinator.session.StatementContext;
+import static java.util.Objects.requireNonNull;
+import io.nyala.coordinator.session.StatementContext.Plan;
+
+/** A query. It is planned when its columns are first described, and runs on that plan's snapshot. */
+final class SelectCommand implements Explainable {
+    /** @param plan null if the statement is only being described */
+    private record Planned(List<ResultColumn> columns, @Nullable Plan plan) {}
+
+    private final Query query;
+    private @Nullable Planned planned;
+
+    SelectCommand(Query query) {
+        this.query = query;
+    }
+
+    @Override
+    public Optional<List<ResultColumn>> describeColumns(StatementContext context) {
+        return Optional.of(getPlanned(context).columns());
+    }
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        QueryResult result = context.runPlan(getPlan(context), context.getRunOptions(true, false));
+        return new CommandResult("SELECT", true, new RowSource(result.rows().readBatches(), result::close));
+    }
+
+    @Override
+    public Plan getPlan(StatementContext context) {
+        return requireNonNull(getPlanned(context).plan());
+    }
+
+    @Override
+    public AttemptProfile runProfiled(StatementContext context) {
+        try (QueryResult result = context.runPlan(getPlan(context), context.getRunOptions(true, true))) {
+            return result.profile();
+        }
+    }
+
+    private Planned getPlanned(StatementContext context) {
+        if (planned == null) {
+            Function<Scope, Planned> planner = scope -> planQuery(context, scope);
+            planned = isListOfConstants() ? context.planUnfenced(planner) : context.planFenced(planner);
+        }
+        return planned;
+    }
+
+    private Planned planQuery(StatementContext context, Scope scope) {
+        AnalyzedQuery analyzed = scope.analyzer().analyzeQuery(query);
+        List<ResultColumn> columns = analyzed.columns().stream()
+                .map(column -> new ResultColumn(column.name(), column.column().type(), column.tableId(), column.columnNumber()))
+                .toList();
+        return new Planned(columns, context.isDescribing() ? null : context.createPlan(scope, analyzed.root(), analyzed.getResultColumns()));
+    }
+
+    /** Connection pools send such a query to check a connection. It reads no metadata, so it needs no fence. */
+    private boolean isListOfConstants() {
+        return !query.hasClauses()
+                && query.body() instanceof Query.SelectBlock block
+                && block.equals(new Query.SelectBlock(false, List.of(), block.items(), List.of(), null, List.of(), false, null, List.of()))
+                && block.items().stream().allMatch(item -> item.expression() instanceof SqlExpression.Constant);
+    }
+}

@@ -1,0 +1,56 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.analyzer.Analyzer;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.common.NyalaException;
+import io.nyala.coordinator.session.PreparedStatement;
+import io.nyala.coordinator.session.Session;
+import io.nyala.common.SqlState;
+import io.nyala.parser.ast.Statement;
+/** CLOSE, PREPARE, DEALLOCATE and DISCARD, which only add or remove objects of the session. */
+final class SessionStatements {
+    private SessionStatements() {}
+
+    static CommandResult closeCursor(Statement.CloseCursor close, Session session) {
+        if (close.name() == null) {
+            session.getPortals().closeAll();
+            return CommandResult.ofTag("CLOSE CURSOR ALL");
+        }
+        session.getPortals().getPortal(close.name());
+        session.getPortals().closePortal(close.name());
+        return CommandResult.ofTag("CLOSE CURSOR");
+    }
+
+    static CommandResult prepareStatement(Statement.Prepare prepare, Session session) {
+        Statement body = prepare.statement().statement();
+        if (!(body instanceof Statement.Select || body instanceof Statement.Insert)) {
+            throw new NyalaException(SqlState.SYNTAX_ERROR, "PREPARE accepts queries and INSERT only");
+        }
+        PreparedStatement statement = new PreparedStatement(prepare.statement(), prepare.parameterTypes().stream().map(Analyzer::resolveType).toList());
+        statement.getDescription(session);
+        session.getStatements().addStatement(prepare.name(), statement);
+        return CommandResult.ofTag("PREPARE");
+    }
+
+    static CommandResult deallocateStatement(Statement.Deallocate deallocate, Session session) {
+        if (deallocate.name() == null) {
+            session.getStatements().removeNamedStatements();
+            return CommandResult.ofTag("DEALLOCATE ALL");
+        }
+        session.getStatements().getStatement(deallocate.name());
+        session.getStatements().removeStatement(deallocate.name());
+        return CommandResult.ofTag("DEALLOCATE");
+    }
+
+    static CommandResult discardState(Statement.Discard discard, Session session) {
+        if (discard.target().equals("ALL")) {
+            if (session.getTransaction().isBlock()) {
+                throw new NyalaException(SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+            }
+            session.getPortals().closeAll();
+            session.getStatements().removeNamedStatements();
+            session.getSettings().resetAll();
+        }
+        return CommandResult.ofTag("DISCARD " + discard.target());
+    }
+}

@@ -1,0 +1,50 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.coordinator.system.Identifiers;
+import io.nyala.coordinator.system.CatalogView;
+import java.util.stream.Collectors;
+import io.nyala.coordinator.session.CommandResult;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import io.nyala.coordinator.setting.SessionSettings;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.common.SqlState;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+import java.util.stream.Stream;
+/** SET and RESET. */
+final class SettingStatements {
+    private SettingStatements() {}
+
+    static CommandResult setVariable(Statement.SetVariable set, StatementContext context) {
+        Setting setting = Setting.getByName(set.name());
+        Stream<String> values = set.values().stream().map(value -> setting == Setting.SEARCH_PATH ? Identifiers.quoteIdentifier(value) : value);
+        changeSetting(context, setting, set.values().isEmpty() ? null : values.collect(Collectors.joining(", ")), set.isLocal());
+        return CommandResult.ofTag("SET");
+    }
+
+    static CommandResult resetVariable(Statement.ResetVariable reset, StatementContext context) {
+        if (reset.name() == null) {
+            context.getSession().getSettings().resetAll();
+        } else {
+            changeSetting(context, Setting.getByName(reset.name()), null, false);
+        }
+        return CommandResult.ofTag("RESET");
+    }
+
+    /** @param text null for the value that the session started with */
+    static void changeSetting(StatementContext context, Setting setting, @Nullable String text, boolean isLocal) {
+        SessionSettings settings = context.getSession().getSettings();
+        if (setting == Setting.ROLE && text != null && !text.equals(setting.getDefaultValue())) {
+            CatalogView catalog = context.getScope().catalog();
+            catalog.checkMembership(catalog.getSessionRole(), catalog.getRole(text));
+        }
+        String oldValue = settings.getValue(setting);
+        settings.setValue(setting, text, isLocal);
+        boolean isModeChanged = !settings.getValue(setting).equals(oldValue)
+                && (setting == Setting.TRANSACTION_ISOLATION || (setting == Setting.TRANSACTION_READ_ONLY && oldValue.equals("on")));
+        if (isModeChanged && context.getTransaction().hasReadSnapshot()) {
+            throw new NyalaException(SqlState.ACTIVE_SQL_TRANSACTION, setting.getSqlName() + " must be set before any query");
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.coordinator.system.Identifiers;
+import io.nyala.coordinator.system.CatalogView;
+import java.util.stream.Collectors;
+import io.nyala.metadata.Column;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import java.util.List;
+import java.util.Optional;
+import io.nyala.metadata.Relation;
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.ViewMetadata;
+/** SHOW CREATE TABLE and SHOW CREATE VIEW. */
+record ShowCreateCommand(Statement.ShowCreate show) implements Command {
+    private static final List<ResultColumn> COLUMNS = ResultColumn.ofText("statement");
+
+    @Override
+    public Optional<List<ResultColumn>> describeColumns(StatementContext context) {
+        return Optional.of(COLUMNS);
+    }
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        CatalogView catalog = context.getScope().catalog();
+        Relation relation = catalog.getRelation(show.name());
+        String name = Identifiers.quoteIdentifier(catalog.getSnapshot().getSchemaName(relation)) + "." + Identifiers.quoteIdentifier(relation.getName());
+        String statement = switch (relation) {
+            case ViewMetadata view -> "CREATE VIEW " + name + " " + formatNames(view.getColumns()) + " AS\n" + view.getDefinition().sqlText();
+            case TableMetadata table -> "CREATE TABLE " + name
+                    + table.getColumns().stream().map(ShowCreateCommand::formatColumn).collect(Collectors.joining(",\n    ", " (\n    ", "\n)"))
+                    + (table.getPartitionKey().isEmpty() ? "" : " PARTITIONED BY " + formatNames(table.getPartitionKey()));
+        };
+        return CommandResult.ofRows("SHOW", COLUMNS, List.of(List.of(statement)));
+    }
+
+    private static String formatColumn(Column column) {
+        return Identifiers.quoteIdentifier(column.name()) + " " + column.type() + (column.notNull() ? " NOT NULL" : "");
+    }
+
+    private static String formatNames(List<Column> columns) {
+        return columns.stream().map(column -> Identifiers.quoteIdentifier(column.name())).collect(Collectors.joining(", ", "(", ")"));
+    }
+}

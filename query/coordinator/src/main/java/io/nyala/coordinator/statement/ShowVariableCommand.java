@@ -1,0 +1,36 @@
+package io.nyala.coordinator.statement;
+
+import java.util.Arrays;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.setting.SessionSettings;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+/** SHOW of one setting, or of all. */
+record ShowVariableCommand(Statement.ShowVariable show) implements Command {
+    @Override
+    public Optional<List<ResultColumn>> describeColumns(StatementContext context) {
+        return Optional.of(getColumns());
+    }
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        SessionSettings settings = context.getSession().getSettings();
+        List<List<String>> rows = show.name() != null
+                ? List.of(List.of(settings.getValue(Setting.getByName(show.name()))))
+                : Arrays.stream(Setting.values())
+                        .sorted(Comparator.comparing(Setting::getSqlName, String.CASE_INSENSITIVE_ORDER))
+                        .map(setting -> List.of(setting.getSqlName(), settings.getValue(setting), setting.getDescription()))
+                        .toList();
+        return CommandResult.ofRows("SHOW", getColumns(), rows);
+    }
+
+    private List<ResultColumn> getColumns() {
+        return show.name() == null ? ResultColumn.ofText("name", "setting", "description") : ResultColumn.ofText(Setting.getByName(show.name()).getSqlName());
+    }
+}

@@ -1,0 +1,26 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import java.util.List;
+import java.util.Map;
+import io.nyala.metadata.Privilege;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.TableMetadata;
+/** TRUNCATE. */
+record TruncateCommand(Statement.Truncate truncate) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        context.checkWritable("TRUNCATE TABLE");
+        for (QualifiedName name : truncate.tables()) {
+            CatalogView catalog = context.getScope().catalog();
+            TableMetadata table = catalog.getTable(name);
+            catalog.checkPrivilege(table, Privilege.TRUNCATE);
+            PartitionDrops.dropPartitions(context, table, List.of(Map.of()));
+        }
+        return CommandResult.ofTag("TRUNCATE TABLE");
+    }
+}

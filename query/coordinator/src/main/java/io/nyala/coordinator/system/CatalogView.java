@@ -1,0 +1,274 @@
+package io.nyala.coordinator.system;
+
+import io.nyala.coordinator.history.QueryHistory;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import io.nyala.health.MembershipService;
+import io.nyala.metadata.MetadataSnapshot;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import java.util.Optional;
+import io.nyala.metadata.Privilege;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import io.nyala.function.SessionFunctions;
+import io.nyala.coordinator.setting.SessionSettings;
+import java.util.Set;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.common.SqlState;
+import io.nyala.parser.ast.Statement;
+import java.util.stream.Stream;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.plan.VirtualTable;
+import io.nyala.analyzer.VirtualTableLookup;
+/** A metadata snapshot as one session sees it: name resolution, privileges, system tables and catalog functions. */
+public final class CatalogView implements VirtualTableLookup, SessionFunctions {
+    public static final String DATABASE_NAME = "nyala";
+    public static final Set<Privilege> SCHEMA_PRIVILEGES = Collections.unmodifiableSet(EnumSet.of(Privilege.USAGE, Privilege.CREATE));
+    public static final Set<Privilege> RELATION_PRIVILEGES = Collections.unmodifiableSet(EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE));
+
+    private final MetadataSnapshot snapshot;
+    private final Role sessionRole;
+    private final Role role;
+    private final List<String> searchPath;
+    private final Environment environment;
+
+    /** What system tables and catalog functions read besides the snapshot. */
+    public record Environment(SessionSettings settings, int processId, MembershipService membership, QueryHistory history) {}
+
+    /** Throws if the session's user no longer exists, or is no longer a member of the role that it has set. */
+    public CatalogView(MetadataSnapshot snapshot, int sessionRoleId, Environment environment) {
+        this.snapshot = snapshot;
+        this.environment = environment;
+        sessionRole = snapshot.findRole(sessionRoleId)
+                .orElseThrow(() -> new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
+        String roleName = environment.settings().getValue(Setting.ROLE);
+        role = roleName.equals(Setting.ROLE.getDefaultValue()) ? sessionRole : getRole(roleName);
+        checkMembership(sessionRole, role);
+        searchPath = environment.settings().getSearchPath(role.name());
+    }
+
+    @Override
+    public @Nullable VirtualTable findTable(String schemaName, String tableName) {
+        return SystemTables.findTable(schemaName, tableName).map(table -> table.bindTo(this)).orElse(null);
+    }
+
+    @Override
+    public @Nullable Object invokeFunction(String name, List<Object> arguments) {
+        return new CatalogFunctions(this).invokeFunction(name, arguments);
+    }
+
+    public MetadataSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** Returns the role whose privileges apply. */
+    public Role getRole() {
+        return role;
+    }
+
+    public Role getSessionRole() {
+        return sessionRole;
+    }
+
+    public Role getRole(String name) {
+        return snapshot.findRole(name).orElseThrow(() -> new NyalaException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
+    }
+
+    /** Returns a role that the current role is a member of. */
+    public Role getAssumableRole(String name) {
+        Role group = getRole(name);
+        checkMembership(role, group);
+        return group;
+    }
+
+    public String getRoleName(int roleId) {
+        return snapshot.findRole(roleId).map(Role::name).orElse("unknown (OID=" + roleId + ")");
+    }
+
+    public List<String> getSearchPath() {
+        return searchPath;
+    }
+
+    /** Returns the stored schemas of the search path that exist and that the role may use. */
+    public List<Schema> getSearchedSchemas() {
+        return searchPath.stream().distinct().flatMap(name -> snapshot.findSchema(name).stream()).filter(this::canUseSchema).toList();
+    }
+
+    /** Throws for a system schema, which no statement may change. */
+    public Optional<Schema> findSchema(String name) {
+        if (SystemSchema.findByName(name).isPresent()) {
+            throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system schema");
+        }
+        return snapshot.findSchema(name);
+    }
+
+    public Schema getSchema(String name) {
+        return findSchema(name).orElseThrow(() -> new NyalaException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"));
+    }
+
+    /** Returns the schema of a new relation, and checks that the role may create it there. */
+    public Schema getCreationSchema(QualifiedName name) {
+        checkDatabase(name);
+        String qualifier = name.getQualifier();
+        Schema schema = qualifier != null
+                ? getSchema(qualifier)
+                : getSearchedSchemas().stream().findFirst().orElseThrow(() -> new NyalaException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+        checkSchemaPrivilege(schema, Privilege.CREATE);
+        return schema;
+    }
+
+    /** Resolves name as a query would, so that a system table can hide a stored relation. */
+    public Optional<CatalogRelation> findAnyRelation(QualifiedName name) {
+        checkDatabase(name);
+        String qualifier = name.getQualifier();
+        if (qualifier != null) {
+            snapshot.findSchema(qualifier).ifPresent(schema -> checkSchemaPrivilege(schema, Privilege.USAGE));
+            return findInSchema(qualifier, name.getName());
+        }
+        for (String schemaName : getEffectiveSearchPath()) {
+            Optional<CatalogRelation> relation = findInSchema(schemaName, name.getName());
+            if (relation.isPresent() && (relation.get().stored() == null || canUseSchema(relation.get().schema()))) {
+                return relation;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Resolves a stored table or view. Throws for a system table. */
+    public Optional<Relation> findRelation(QualifiedName name) {
+        return findAnyRelation(name).map(relation -> Optional.ofNullable(relation.stored())
+                .orElseThrow(() -> new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system table")));
+    }
+
+    public Relation getRelation(QualifiedName name) {
+        return findRelation(name).orElseThrow(() -> createUndefinedRelationError(name));
+    }
+
+    public TableMetadata getTable(QualifiedName name) {
+        return toTable(getRelation(name));
+    }
+
+    public List<Relation> getRelations(Schema schema) {
+        return snapshot.getRelations().stream().filter(relation -> relation.getSchemaId() == schema.id()).toList();
+    }
+
+    public boolean hasRole(int groupId) {
+        return snapshot.hasRole(role.id(), groupId);
+    }
+
+    public boolean hasAnyPrivilege(Relation relation) {
+        return role.superuser() || RELATION_PRIVILEGES.stream().anyMatch(privilege -> snapshot.hasPrivilege(role.id(), relation.getId(), privilege));
+    }
+
+    public void checkPrivilege(Relation relation, Privilege privilege) {
+        checkAllowed(snapshot.hasPrivilege(role.id(), relation.getId(), privilege), "permission denied for " + getKindName(relation) + " " + relation.getName());
+    }
+
+    public void checkOwner(Relation relation) {
+        checkAllowed(hasRole(relation.getOwnerId()), "must be owner of " + getKindName(relation) + " " + relation.getName());
+    }
+
+    public void checkOwner(Schema schema) {
+        checkAllowed(hasRole(schema.ownerId()), "must be owner of schema " + schema.name());
+    }
+
+    /** @param action completes "must be superuser to" */
+    public void checkSuperuser(String action) {
+        checkAllowed(role.superuser(), "must be superuser to " + action);
+    }
+
+    public void checkMembership(Role member, Role group) {
+        if (member != group) {
+            checkAllowed(snapshot.hasRole(member.id(), group.id()), "must be member of role \"" + group.name() + "\"");
+        }
+    }
+
+    public static String getKindName(Relation relation) {
+        return relation instanceof TableMetadata ? "table" : "view";
+    }
+
+    public static void checkKind(Relation relation, Statement.ObjectKind kind) {
+        String expectedName = kind.name().toLowerCase(Locale.ROOT);
+        if (!getKindName(relation).equals(expectedName)) {
+            throw new NyalaException(SqlState.WRONG_OBJECT_TYPE, "\"" + relation.getName() + "\" is not a " + expectedName);
+        }
+    }
+
+    public static TableMetadata toTable(Relation relation) {
+        checkKind(relation, Statement.ObjectKind.TABLE);
+        return (TableMetadata) relation;
+    }
+
+    public static NyalaException createUndefinedRelationError(QualifiedName name) {
+        return new NyalaException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist").withPosition(name.position());
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    /** Returns the user whose queries this session may see and cancel, or null for all users. */
+    @Nullable String getVisibleUserName() {
+        return role.superuser() ? null : sessionRole.name();
+    }
+
+    /** Returns the search path with pg_catalog in front, unless it is listed. */
+    List<String> getEffectiveSearchPath() {
+        String catalogName = SystemSchema.PG_CATALOG.toSchema().name();
+        return searchPath.contains(catalogName) ? searchPath : Stream.concat(Stream.of(catalogName), searchPath.stream()).toList();
+    }
+
+    Stream<Schema> streamSchemas() {
+        return Stream.concat(Arrays.stream(SystemSchema.values()).map(SystemSchema::toSchema), snapshot.getSchemas().stream());
+    }
+
+    Stream<CatalogRelation> streamRelations() {
+        return Stream.concat(SystemTables.getRelations().stream(), snapshot.getRelations().stream().map(relation -> CatalogRelation.of(snapshot, relation)));
+    }
+
+    Optional<CatalogRelation> findAnyRelation(long oid) {
+        return oid < MetadataSnapshot.FIRST_OBJECT_ID
+                ? SystemTables.getRelations().stream().filter(relation -> relation.oid() == oid).findFirst()
+                : snapshot.findRelation((int) oid).map(relation -> CatalogRelation.of(snapshot, relation));
+    }
+
+    /** Whether the unqualified name of relation resolves to it. */
+    boolean isVisible(CatalogRelation relation) {
+        return findAnyRelation(new QualifiedName(List.of(relation.name()), 0)).filter(found -> found.oid() == relation.oid()).isPresent();
+    }
+
+    /** Whether information_schema and the system schema list relation to this role. */
+    boolean isListed(CatalogRelation relation) {
+        return relation.stored() == null || hasAnyPrivilege(relation.stored());
+    }
+
+    private Optional<CatalogRelation> findInSchema(String schemaName, String name) {
+        return SystemTables.findRelation(schemaName, name).or(() -> snapshot.findRelation(schemaName, name).map(relation -> CatalogRelation.of(snapshot, relation)));
+    }
+
+    private boolean canUseSchema(Schema schema) {
+        return snapshot.hasPrivilege(role.id(), schema.id(), Privilege.USAGE);
+    }
+
+    private void checkSchemaPrivilege(Schema schema, Privilege privilege) {
+        checkAllowed(snapshot.hasPrivilege(role.id(), schema.id(), privilege), "permission denied for schema " + schema.name());
+    }
+
+    private static void checkDatabase(QualifiedName name) {
+        if (name.parts().size() > 3 || (name.parts().size() == 3 && !name.parts().getFirst().equals(DATABASE_NAME))) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "cross-database references are not implemented: " + name).withPosition(name.position());
+        }
+    }
+
+    private static void checkAllowed(boolean isAllowed, String message) {
+        if (!isAllowed) {
+            throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.nyala.coordinator.system;
+
+import java.util.function.ToLongFunction;
+import io.nyala.analyzer.Analyzer;
+import java.util.List;
+import java.util.function.LongFunction;
+import io.nyala.common.NyalaException;
+import java.util.Optional;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.metadata.Schema;
+import io.nyala.coordinator.setting.SqlNames;
+import io.nyala.parser.SqlParser;
+import io.nyala.common.SqlState;
+/** Conversions between OIDs and the names of relations, types, schemas and functions. */
+record ObjectNames(CatalogView catalog) {
+    Optional<CatalogRelation> findRelation(String text) {
+        return catalog.findAnyRelation(parseName(text));
+    }
+
+    CatalogRelation getRelation(String text) {
+        return findRelation(text).orElseThrow(() -> CatalogView.createUndefinedRelationError(new QualifiedName(parseName(text).parts(), 0)));
+    }
+
+    Optional<String> formatRelation(long oid) {
+        return catalog.findAnyRelation(oid).map(relation -> (catalog.isVisible(relation) ? "" : Identifiers.quoteIdentifier(relation.schema().name()) + ".")
+                + Identifiers.quoteIdentifier(relation.name()));
+    }
+
+    Optional<Schema> findSchema(String name) {
+        return catalog.streamSchemas().filter(schema -> schema.name().equals(name)).findFirst();
+    }
+
+    Optional<Schema> findSchema(long oid) {
+        return catalog.streamSchemas().filter(schema -> schema.id() == oid).findFirst();
+    }
+
+    Schema getSchema(String name) {
+        return findSchema(name).orElseThrow(() -> new NyalaException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"));
+    }
+
+    static long getTypeOid(String text) {
+        return Analyzer.resolveType(SqlParser.parseTypeName(text)).getOid();
+    }
+
+    static Optional<Long> findTypeOid(String text) {
+        try {
+            return Optional.of(getTypeOid(text));
+        } catch (NyalaException e) {
+            return Optional.empty();
+        }
+    }
+
+    static long getFunctionOid(String text) {
+        return CatalogTypes.findFunctionOid(parseName(text).getName())
+                .orElseThrow(() -> new NyalaException(SqlState.UNDEFINED_FUNCTION, "function \"" + text + "\" does not exist"));
+    }
+
+    /** Implements the input function of an OID alias type, which accepts a number as well as a name. */
+    static long parseOid(String text, ToLongFunction<String> resolver) {
+        if (text.matches("\\d{1,9}")) {
+            return Long.parseLong(text);
+        }
+        return text.equals("-") ? 0 : resolver.applyAsLong(text);
+    }
+
+    /** Implements the output function of an OID alias type, which prints an unknown OID as a number. */
+    static String formatOid(long oid, LongFunction<Optional<String>> formatter) {
+        return oid == 0 ? "-" : formatter.apply(oid).orElse(Long.toString(oid));
+    }
+
+    static QualifiedName parseName(String text) {
+        List<String> parts = SqlNames.splitNames(text, '.')
+                .filter(names -> !names.isEmpty())
+                .orElseThrow(() -> new NyalaException(SqlState.INVALID_NAME, "invalid name syntax: \"" + text + "\""));
+        return new QualifiedName(parts, 0);
+    }
+}

@@ -1,0 +1,128 @@
+package io.nyala.coordinator.system;
+
+import java.time.format.DateTimeFormatter;
+import io.nyala.coordinator.proto.QueryInfo;
+import java.time.ZonedDateTime;
+import java.util.Arrays;
+import io.nyala.vector.Interval;
+import java.util.List;
+import java.util.Locale;
+import io.nyala.metadata.Role;
+import io.nyala.coordinator.setting.Setting;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.time.ZoneId;
+/** The relations of pg_catalog that describe the database, its roles and its settings. None shows a password. */
+final class PgServerTables {
+    private static final int DATABASE_OID = 5;
+    private static final int UTF8_ENCODING = 6;
+
+    private record Membership(int groupId, int memberId) {}
+
+    private PgServerTables() {}
+
+    static List<SystemTable<?>> defineTables() {
+        return List.of(defineDatabase(), defineRoles(), defineUser(), defineMembers(), defineSettings(), defineAccessMethods(), defineCollations(), defineTimeZones(), defineActivity());
+    }
+
+    private static SystemTable<String> defineDatabase() {
+        return SystemTable.ofSmall("pg_database", _ -> Stream.of(CatalogView.DATABASE_NAME))
+                .addConstants("oid oid", DATABASE_OID)
+                .addColumns("datname name", name -> name)
+                .addConstants("datdba oid", Role.ADMINISTRATOR_ID)
+                .addConstants("encoding int4", UTF8_ENCODING)
+                .addConstants("datlocprovider char", "c")
+                .addConstants("datistemplate bool", false)
+                .addConstants("datallowconn bool", true)
+                .addConstants("datconnlimit int4", -1)
+                .addConstants("dattablespace oid", 0)
+                .addConstants("datcollate text", Setting.LC_COLLATE.getDefaultValue())
+                .addConstants("datctype text", Setting.LC_CTYPE.getDefaultValue())
+                .addNulls("daticulocale datcollversion text, datacl text[]");
+    }
+
+    private static SystemTable<Role> defineRoles() {
+        return SystemTable.ofSmall("pg_roles", catalog -> catalog.getSnapshot().getRoles().stream())
+                .addColumns("oid oid", Role::id)
+                .addColumns("rolname name", Role::name)
+                .addColumns("rolsuper rolcreaterole bool", Role::superuser)
+                .addColumns("rolcanlogin bool", Role::canLogin)
+                .addConstants("rolinherit bool", true)
+                .addConstants("rolcreatedb rolreplication rolbypassrls bool", false)
+                .addConstants("rolconnlimit int4", -1)
+                .addConstants("rolpassword text", "********")
+                .addNulls("rolvaliduntil timestamptz, rolconfig text[]");
+    }
+
+    private static SystemTable<Role> defineUser() {
+        return SystemTable.ofSmall("pg_user", catalog -> catalog.getSnapshot().getRoles().stream().filter(Role::canLogin))
+                .addColumns("usename name", Role::name)
+                .addColumns("usesysid oid", Role::id)
+                .addColumns("usesuper bool", Role::superuser)
+                .addConstants("usecreatedb userepl usebypassrls bool", false)
+                .addConstants("passwd text", "********")
+                .addNulls("valuntil timestamptz, useconfig text[]");
+    }
+
+    private static SystemTable<Membership> defineMembers() {
+        return SystemTable.ofSmall("pg_auth_members", catalog -> catalog.getSnapshot().getRoles().stream()
+                        .flatMap(role -> role.memberOfIds().stream().map(groupId -> new Membership(groupId, role.id()))))
+                .addColumns("roleid oid", Membership::groupId)
+                .addColumns("member oid", Membership::memberId)
+                .addConstants("grantor oid", Role.ADMINISTRATOR_ID)
+                .addConstants("admin_option bool", false);
+    }
+
+    private static SystemTable<Setting> defineSettings() {
+        return SystemTable.ofSmall("pg_settings", _ -> Arrays.stream(Setting.values()))
+                .addColumns("name text", Setting::getSqlName)
+                .addLookups("setting text", (catalog, setting) -> catalog.getEnvironment().settings().getValue(setting))
+                .addColumns("short_desc text", Setting::getDescription)
+                .addColumns("context text", setting -> setting.isReadOnly() ? "internal" : "user")
+                .addColumns("boot_val text", Setting::getDefaultValue)
+                .addLookups("reset_val text", (catalog, setting) -> catalog.getEnvironment().settings().getResetValue(setting))
+                .addConstants("vartype text", "string")
+                .addConstants("pending_restart bool", false)
+                .addNulls("unit category extra_desc source min_val max_val sourcefile text, enumvals text[], sourceline int4");
+    }
+
+    private static SystemTable<String> defineAccessMethods() {
+        return SystemTable.ofSmall("pg_am", _ -> Stream.of(Setting.DEFAULT_TABLE_ACCESS_METHOD.getDefaultValue()))
+                .addConstants("oid oid", PgRelationTables.ACCESS_METHOD_OID)
+                .addColumns("amname name", name -> name)
+                .addConstants("amhandler regproc", 0)
+                .addConstants("amtype char", "t");
+    }
+
+    private static SystemTable<String> defineCollations() {
+        return SystemTable.ofSmall("pg_collation", _ -> Stream.of("default"))
+                .addConstants("oid oid", CatalogTypes.DEFAULT_COLLATION_OID)
+                .addColumns("collname name", name -> name)
+                .addConstants("collnamespace oid", SystemSchema.PG_CATALOG.toSchema().id())
+                .addConstants("collowner oid", Role.ADMINISTRATOR_ID)
+                .addConstants("collprovider char", "d")
+                .addConstants("collisdeterministic bool", true)
+                .addConstants("collencoding int4", -1)
+                .addNulls("collcollate collctype colliculocale collversion text");
+    }
+
+    private static SystemTable<ZonedDateTime> defineTimeZones() {
+        return SystemTable.ofSmall("pg_timezone_names", _ -> ZoneId.getAvailableZoneIds().stream().sorted().map(name -> ZonedDateTime.now(ZoneId.of(name))))
+                .addColumns("name text", time -> time.getZone().getId())
+                .addColumns("abbrev text", time -> time.format(DateTimeFormatter.ofPattern("z", Locale.US)))
+                .addColumns("utc_offset interval", time -> new Interval(0, 0, TimeUnit.SECONDS.toMicros(time.getOffset().getTotalSeconds())))
+                .addColumns("is_dst bool", time -> time.getZone().getRules().isDaylightSavings(time.toInstant()));
+    }
+
+    private static SystemTable<QueryInfo> defineActivity() {
+        return SystemTable.ofSmall("pg_stat_activity", catalog -> ClusterTables.streamQueries(catalog).filter(info -> info.getState().equals("running")))
+                .addConstants("datid oid", DATABASE_OID)
+                .addConstants("datname name", CatalogView.DATABASE_NAME)
+                .addColumns("usename name", QueryInfo::getUserName)
+                .addColumns("query_start timestamptz", QueryInfo::getStartMicros)
+                .addConstants("state text", "active")
+                .addColumns("query text", QueryInfo::getText)
+                .addConstants("backend_type text", "client backend")
+                .addNulls("pid client_port int4, usesysid oid, application_name client_addr client_hostname wait_event_type wait_event text, backend_start xact_start state_change timestamptz");
+    }
+}

@@ -1,0 +1,28 @@
+package io.nyala.coordinator.system;
+
+import java.util.Arrays;
+import java.util.Optional;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+/** The built-in schemas, whose tables the coordinator computes. */
+public enum SystemSchema {
+    PG_CATALOG("pg_catalog", 11),
+    INFORMATION_SCHEMA("information_schema", 13_000),
+    SYSTEM("system", 13_001);
+
+    private final String sqlName;
+    private final int oid;
+
+    SystemSchema(String sqlName, int oid) {
+        this.sqlName = sqlName;
+        this.oid = oid;
+    }
+
+    public static Optional<SystemSchema> findByName(String name) {
+        return Arrays.stream(values()).filter(schema -> schema.sqlName.equals(name)).findFirst();
+    }
+
+    Schema toSchema() {
+        return new Schema(oid, sqlName, Role.ADMINISTRATOR_ID);
+    }
+}

@@ -1,0 +1,158 @@
+package io.nyala.coordinator.system;
+
+import java.util.stream.Gatherers;
+import java.util.function.ToDoubleFunction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.nyala.vector.Batch;
+import io.nyala.metadata.Column;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.DataType;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import java.util.List;
+import io.nyala.metadata.MetadataSnapshot;
+import org.jspecify.annotations.Nullable;
+import io.nyala.plan.PlanNode;
+import java.util.stream.Stream;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
+import io.nyala.plan.VirtualTable;
+import io.nyala.function.expression.Expression;
+
+/**
+ * The definition of a system table: a source of objects of type T, and for each column a function of such an object.
+ * A scan computes only the columns that it reads.
+ */
+final class SystemTable<T> {
+    /** Produces a table's objects. It may omit those that restrictions rule out. */
+    @FunctionalInterface
+    interface RowSupplier<T> {
+        Stream<T> streamRows(CatalogView catalog, ScanRestrictions restrictions);
+    }
+
+    @FunctionalInterface
+    interface ValueGetter<T> {
+        @Nullable Object getValue(T row);
+    }
+
+    @FunctionalInterface
+    interface ContextualGetter<T> {
+        @Nullable Object getValue(CatalogView catalog, T row);
+    }
+
+    /** @param getter null if every row has constantValue */
+    private record Field<T>(String name, DataType type, @Nullable ContextualGetter<T> getter, @Nullable Object constantValue) {}
+
+    private final String name;
+    private final RowSupplier<T> supplier;
+    private final ToDoubleFunction<MetadataSnapshot> estimator;
+    private final List<Field<T>> fields = new ArrayList<>();
+
+    private SystemTable(String name, ToDoubleFunction<MetadataSnapshot> estimator, RowSupplier<T> supplier) {
+        this.name = name;
+        this.estimator = estimator;
+        this.supplier = supplier;
+    }
+
+    /** Defines a table whose size does not follow the number of relations. */
+    static <T> SystemTable<T> ofSmall(String name, Function<CatalogView, Stream<T>> supplier) {
+        return new SystemTable<>(name, _ -> 20, (catalog, _) -> supplier.apply(catalog));
+    }
+
+    static <T> SystemTable<T> ofRelations(String name, double rowsPerRelation, RowSupplier<T> supplier) {
+        return new SystemTable<>(name, snapshot -> rowsPerRelation * (snapshot.getRelations().size() + 50), supplier);
+    }
+
+    /** Defines a relation for a kind of object that does not exist here, and that clients nevertheless query. */
+    static SystemTable<Object> ofEmpty(String name, String declarations) {
+        return new SystemTable<>(name, _ -> 0, (_, _) -> Stream.empty()).addNulls(declarations);
+    }
+
+    /** @param declarations columns as in "a oid, b c text[]", with type names from pg_type. All get the same value */
+    SystemTable<T> addColumns(String declarations, ValueGetter<T> getter) {
+        return addFields(declarations, (_, row) -> getter.getValue(row), null);
+    }
+
+    SystemTable<T> addLookups(String declarations, ContextualGetter<T> getter) {
+        return addFields(declarations, getter, null);
+    }
+
+    SystemTable<T> addConstants(String declarations, Object value) {
+        return addFields(declarations, null, value);
+    }
+
+    SystemTable<T> addNulls(String declarations) {
+        return addFields(declarations, null, null);
+    }
+
+    String getName() {
+        return name;
+    }
+
+    List<Column> getColumns() {
+        return IntStream.range(0, fields.size()).mapToObj(index -> new Column(index + 1, fields.get(index).name(), fields.get(index).type(), false)).toList();
+    }
+
+    VirtualTable bindTo(CatalogView catalog) {
+        return new VirtualTable() {
+            @Override
+            public String getName() {
+                return name;
+            }
+
+            @Override
+            public List<String> getColumnNames() {
+                return fields.stream().map(Field::name).toList();
+            }
+
+            @Override
+            public List<DataType> getColumnTypes() {
+                return fields.stream().map(Field::type).toList();
+            }
+
+            @Override
+            public double estimateRowCount() {
+                return estimator.applyAsDouble(catalog.getSnapshot());
+            }
+
+            @Override
+            public Iterator<Batch> readBatches(PlanNode.VirtualScan scan) {
+                return supplier.streamRows(catalog, new ScanRestrictions(scan))
+                        .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
+                        .map(rows -> new Batch(scan.columnIndexes().stream().map(index -> buildVector(catalog, fields.get(index), rows)).toArray(Vector[]::new), rows.size()))
+                        .iterator();
+            }
+        };
+    }
+
+    private SystemTable<T> addFields(String declarations, @Nullable ContextualGetter<T> getter, @Nullable Object constantValue) {
+        for (String declaration : declarations.split(",", -1)) {
+            List<String> words = List.of(declaration.strip().split(" ", -1));
+            DataType type = parseType(words.getLast());
+            words.subList(0, words.size() - 1).forEach(fieldName -> fields.add(new Field<>(fieldName, type, getter, constantValue)));
+        }
+        return this;
+    }
+
+    private static DataType parseType(String typeName) {
+        if (typeName.endsWith("[]")) {
+            return DataType.ofArray(parseType(typeName.substring(0, typeName.length() - 2)));
+        }
+        return DataType.of(Arrays.stream(TypeKind.values()).filter(kind -> kind.getCatalogName().equals(typeName)).findFirst().orElseThrow());
+    }
+
+    private static <T> Vector buildVector(CatalogView catalog, Field<T> field, List<T> rows) {
+        ContextualGetter<T> getter = field.getter();
+        if (getter == null) {
+            return ConstantVector.of(field.type(), field.constantValue(), rows.size());
+        }
+        VectorBuilder builder = VectorBuilder.create(field.type(), rows.size());
+        for (T row : rows) {
+            builder.appendValue(getter.getValue(catalog, row));
+        }
+        return builder.build();
+    }
+}

@@ -1,0 +1,48 @@
+package io.nyala.coordinator.system;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.nyala.metadata.Schema;
+/** The registry of all system tables. It is built when a statement first names a relation. */
+final class SystemTables {
+    private static final int FIRST_OID = 12_000;
+
+    private record Entry(SystemTable<?> table, CatalogRelation relation) {}
+
+    private static final Map<List<String>, Entry> ENTRIES = createEntries();
+    private static final List<CatalogRelation> RELATIONS = ENTRIES.values().stream().map(Entry::relation).toList();
+
+    private SystemTables() {}
+
+    static Optional<SystemTable<?>> findTable(String schemaName, String tableName) {
+        return Optional.ofNullable(ENTRIES.get(List.of(schemaName, tableName))).map(Entry::table);
+    }
+
+    static Optional<CatalogRelation> findRelation(String schemaName, String tableName) {
+        return Optional.ofNullable(ENTRIES.get(List.of(schemaName, tableName))).map(Entry::relation);
+    }
+
+    static List<CatalogRelation> getRelations() {
+        return RELATIONS;
+    }
+
+    private static Map<List<String>, Entry> createEntries() {
+        Map<List<String>, Entry> entries = new LinkedHashMap<>();
+        addEntries(entries, SystemSchema.PG_CATALOG, PgRelationTables.defineTables());
+        addEntries(entries, SystemSchema.PG_CATALOG, PgServerTables.defineTables());
+        addEntries(entries, SystemSchema.PG_CATALOG, PgEmptyTables.defineTables());
+        addEntries(entries, SystemSchema.INFORMATION_SCHEMA, InformationSchemaTables.defineTables());
+        addEntries(entries, SystemSchema.SYSTEM, ClusterTables.defineTables());
+        return entries;
+    }
+
+    private static void addEntries(Map<List<String>, Entry> entries, SystemSchema systemSchema, List<SystemTable<?>> tables) {
+        Schema schema = systemSchema.toSchema();
+        for (SystemTable<?> table : tables) {
+            CatalogRelation relation = new CatalogRelation(FIRST_OID + entries.size(), schema, table.getName(), schema.ownerId(), table.getColumns(), null);
+            entries.put(List.of(schema.name(), table.getName()), new Entry(table, relation));
+        }
+    }
+}
