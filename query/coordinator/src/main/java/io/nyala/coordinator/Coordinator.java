@@ -1,37 +1,44 @@
 package io.nyala.coordinator;
 
-import io.nyala.execution.ExecutionEngine;
-import io.nyala.coordinator.history.QueryHistory;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.QueryRunner;
-import io.nyala.coordinator.system.CatalogView;
-import java.util.List;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
-import io.nyala.coordinator.statement.Commands;
-import io.nyala.execution.ExecutionConfig;
-import io.nyala.storage.FileStore;
-import io.nyala.common.Futures;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.nyala.health.MembershipService;
-import io.nyala.metadata.MetadataService;
-import io.nyala.common.NyalaException;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.nyala.metadata.Role;
-import io.nyala.rpc.RpcTransport;
+import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.Session;
-import io.nyala.coordinator.client.SessionProvider;
-import java.util.Set;
-import io.nyala.common.SqlState;
+import io.nyala.coordinator.statement.Commands;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.execution.ExecutionConfig;
+import io.nyala.execution.ExecutionEngine;
+import io.nyala.health.MembershipService;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.Role;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.FileStore;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
 /** Opens the sessions of the clients of one worker. */
 public final class Coordinator implements SessionProvider {
     private final Services services;
 
     /** Registers the worker's handlers for queries and their history with transport. */
-    public Coordinator(RpcTransport transport, MembershipService membership, MetadataService metadata, FileStore fileStore, ExecutionEngine engine, ExecutionConfig executionConfig, Path spoolDirectory) {
+    public Coordinator(
+            RpcTransport transport,
+            MembershipService membership,
+            MetadataService metadata,
+            FileStore fileStore,
+            ExecutionEngine engine,
+            ExecutionConfig executionConfig,
+            Path spoolDirectory) {
         services = new Services(
                 metadata,
                 membership,
@@ -63,12 +70,16 @@ public final class Coordinator implements SessionProvider {
     public ClientSession openSession(String userName, Map<String, String> startupParameters, ClientChannel channel) {
         Map<String, String> startupSettings = new LinkedHashMap<>(startupParameters);
         String databaseName = startupSettings.remove("database");
-        if (databaseName != null && !List.of("", userName, CatalogView.DATABASE_NAME).contains(databaseName)) {
+        if (databaseName != null
+                && !List.of("", userName, CatalogView.DATABASE_NAME).contains(databaseName)) {
             throw new NyalaException(SqlState.INVALID_CATALOG_NAME, "database \"" + databaseName + "\" does not exist")
                     .withHint("A cluster has one database, named \"" + CatalogView.DATABASE_NAME + "\".");
         }
-        Role role = services.metadata().getSnapshot().findRole(userName)
-                .orElseThrow(() -> new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + userName + "\" does not exist"));
+        Role role = services.metadata()
+                .getSnapshot()
+                .findRole(userName)
+                .orElseThrow(() -> new NyalaException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + userName + "\" does not exist"));
         return new Session(services, Commands::createCommand, role, startupSettings, channel);
     }
 }

@@ -1,8 +1,8 @@
 package io.nyala.parser;
 
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The keywords of PostgreSQL 15 that restrict the use of a word as a name. All arguments are in lower case. */
 public final class Keywords {
@@ -27,7 +27,9 @@ public final class Keywords {
 
     /** Returns the words that cannot name a table or a column, in alphabetical order. */
     public static List<String> listRestrictedWords() {
-        return Stream.concat(RESERVED.stream(), FUNCTION_NAME_ONLY.stream()).sorted().toList();
+        return Stream.concat(RESERVED.stream(), FUNCTION_NAME_ONLY.stream())
+                .sorted()
+                .toList();
     }
 
     public static boolean isReserved(String word) {

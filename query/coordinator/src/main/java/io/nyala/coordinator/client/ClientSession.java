@@ -27,7 +27,6 @@ public interface ClientSession extends AutoCloseable {
      */
     void prepareStatement(String statementName, String sql, List<DataType> declaredTypes);
 
-    
     List<DataType> getParameterTypes(String statementName);
 
     StatementDescription describeStatement(String statementName);

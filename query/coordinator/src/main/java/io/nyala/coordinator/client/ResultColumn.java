@@ -1,7 +1,7 @@
 package io.nyala.coordinator.client;
 
-import java.util.Arrays;
 import io.nyala.vector.DataType;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -16,7 +16,9 @@ public record ResultColumn(String name, DataType type, long tableOid, int column
     }
 
     public static List<ResultColumn> ofText(String... names) {
-        return Arrays.stream(names).map(name -> new ResultColumn(name, DataType.TEXT)).toList();
+        return Arrays.stream(names)
+                .map(name -> new ResultColumn(name, DataType.TEXT))
+                .toList();
     }
 
     public static List<DataType> getTypes(List<ResultColumn> columns) {

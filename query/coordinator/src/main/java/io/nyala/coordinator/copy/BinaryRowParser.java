@@ -1,8 +1,9 @@
 package io.nyala.coordinator.copy;
 
-import java.util.Arrays;
 import io.nyala.vector.BytesVectorBuilder;
 import java.io.IOException;
+import java.util.Arrays;
+
 /** Parses COPY's binary format. */
 final class BinaryRowParser implements RowParser {
     static final byte[] SIGNATURE = {'P', 'G', 'C', 'O', 'P', 'Y', '\n', (byte) 0xFF, '\r', '\n', 0};
@@ -30,7 +31,8 @@ final class BinaryRowParser implements RowParser {
             return false;
         }
         if (fieldCount != fields.length) {
-            throw RowParser.createFormatError("row field count is %d, expected %d".formatted(fieldCount, fields.length));
+            throw RowParser.createFormatError(
+                    "row field count is %d, expected %d".formatted(fieldCount, fields.length));
         }
         long rowBytes = 0;
         for (BytesVectorBuilder field : fields) {

@@ -1,22 +1,33 @@
 package io.nyala.coordinator.copy;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
 import java.util.Set;
-import io.nyala.common.SqlState;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The options of a COPY statement, with PostgreSQL's defaults.
  *
  * @param forcedQuotes the indexes of the columns that FORCE_QUOTE names, and likewise for the two following sets
  */
-public record CopyOptions(Format format, byte delimiter, String nullText, Header header, byte quote, byte escape, Set<Integer> forcedQuotes, Set<Integer> forcedNotNulls, Set<Integer> forcedNulls) {
-    private static final Set<String> CSV_OPTIONS = Set.of("quote", "escape", "force_quote", "force_not_null", "force_null");
+public record CopyOptions(
+        Format format,
+        byte delimiter,
+        String nullText,
+        Header header,
+        byte quote,
+        byte escape,
+        Set<Integer> forcedQuotes,
+        Set<Integer> forcedNotNulls,
+        Set<Integer> forcedNulls) {
+    private static final Set<String> CSV_OPTIONS =
+            Set.of("quote", "escape", "force_quote", "force_not_null", "force_null");
     private static final Set<String> TEXT_OPTIONS = Set.of("delimiter", "null", "header");
     private static final Set<String> COMMON_OPTIONS = Set.of("format", "encoding", "freeze");
 
@@ -64,11 +75,16 @@ public record CopyOptions(Format format, byte delimiter, String nullText, Header
     }
 
     private void checkUnambiguous() {
-        String reservedCharacters = format == Format.CSV ? "\r\n" + (char) quote : "\r\n\\.abcdefghijklmnopqrstuvwxyz0123456789";
+        String reservedCharacters =
+                format == Format.CSV ? "\r\n" + (char) quote : "\r\n\\.abcdefghijklmnopqrstuvwxyz0123456789";
         if (reservedCharacters.indexOf(delimiter) >= 0) {
             throw createError("COPY delimiter cannot be \"" + (char) delimiter + "\"");
         }
-        if (nullText.chars().anyMatch(character -> character == delimiter || character == '\r' || character == '\n' || (format == Format.CSV && character == quote))) {
+        if (nullText.chars()
+                .anyMatch(character -> character == delimiter
+                        || character == '\r'
+                        || character == '\n'
+                        || (format == Format.CSV && character == quote))) {
             throw createError("COPY null representation cannot contain the delimiter, the quote or a line break");
         }
     }
@@ -77,18 +93,24 @@ public record CopyOptions(Format format, byte delimiter, String nullText, Header
         if (!CSV_OPTIONS.contains(name) && !TEXT_OPTIONS.contains(name) && !COMMON_OPTIONS.contains(name)) {
             throw new NyalaException(SqlState.SYNTAX_ERROR, "option \"" + name + "\" not recognized");
         }
-        if ((CSV_OPTIONS.contains(name) && format != Format.CSV) || (TEXT_OPTIONS.contains(name) && format == Format.BINARY)) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COPY option \"%s\" is not available in format %s".formatted(name, format));
+        if ((CSV_OPTIONS.contains(name) && format != Format.CSV)
+                || (TEXT_OPTIONS.contains(name) && format == Format.BINARY)) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "COPY option \"%s\" is not available in format %s".formatted(name, format));
         }
         if (name.startsWith("force_") && name.equals("force_quote") == isInput) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COPY option \"%s\" is not available in COPY %s".formatted(name, isInput ? "FROM" : "TO"));
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "COPY option \"%s\" is not available in COPY %s".formatted(name, isInput ? "FROM" : "TO"));
         }
     }
 
     private static byte parseCharacter(Map<String, String> options, String name, char defaultValue) {
         String text = options.getOrDefault(name, String.valueOf(defaultValue));
         if (text.length() != 1 || text.charAt(0) > 127) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COPY " + name + " must be a single one-byte character");
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "COPY " + name + " must be a single one-byte character");
         }
         return (byte) text.charAt(0);
     }
@@ -107,9 +129,12 @@ public record CopyOptions(Format format, byte delimiter, String nullText, Header
         if (list != null) {
             for (String name : list.equals("*") ? columnNames : List.of(list.split(",", -1))) {
                 if (!columnNames.contains(name)) {
-                    throw new NyalaException(SqlState.INVALID_COLUMN_REFERENCE, "column \"" + name + "\" not referenced by COPY");
+                    throw new NyalaException(
+                            SqlState.INVALID_COLUMN_REFERENCE, "column \"" + name + "\" not referenced by COPY");
                 }
-                IntStream.range(0, columnNames.size()).filter(index -> columnNames.get(index).equals(name)).forEach(indexes::add);
+                IntStream.range(0, columnNames.size())
+                        .filter(index -> columnNames.get(index).equals(name))
+                        .forEach(indexes::add);
             }
         }
         return indexes;

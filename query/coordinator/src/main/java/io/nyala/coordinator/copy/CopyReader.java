@@ -1,31 +1,32 @@
 package io.nyala.coordinator.copy;
 
-import io.nyala.vector.Batch;
-import java.nio.ByteBuffer;
-import io.nyala.vector.BytesVector;
-import io.nyala.vector.BytesVectorBuilder;
-import io.nyala.metadata.Column;
-import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.format.PgValueFormat;
+import io.nyala.coordinator.format.Utf8;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.Evaluator;
 import io.nyala.function.ExpressionCompiler;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.BytesVectorBuilder;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
-import io.nyala.coordinator.format.PgValueFormat;
-import io.nyala.common.SqlState;
-import io.nyala.metadata.TableMetadata;
-import java.io.UncheckedIOException;
-import io.nyala.coordinator.format.Utf8;
-import io.nyala.vector.Vector;
-import io.nyala.vector.VectorBuilder;
-import static java.util.Objects.requireNonNull;
-import io.nyala.function.expression.Expression;
 
 /** Decodes the input of COPY FROM into batches with all columns of the table. Errors name the line and the column. */
 public final class CopyReader implements Iterator<Batch> {
@@ -43,17 +44,26 @@ public final class CopyReader implements Iterator<Batch> {
     private boolean isFinished;
     private @Nullable Batch nextBatch;
 
-    public CopyReader(InputStream source, CopyOptions options, TableMetadata table, List<Column> inputColumns, EvaluationContext context) {
+    public CopyReader(
+            InputStream source,
+            CopyOptions options,
+            TableMetadata table,
+            List<Column> inputColumns,
+            EvaluationContext context) {
         this.options = options;
         this.table = table;
         this.inputColumns = inputColumns;
         input = new InputBuffer(source);
-        parser = options.isBinary() ? new BinaryRowParser(input) : new TextRowParser(input, options, inputColumns.stream().map(Column::name).toList());
+        parser = options.isBinary()
+                ? new BinaryRowParser(input)
+                : new TextRowParser(
+                        input, options, inputColumns.stream().map(Column::name).toList());
         valueFormat = new PgValueFormat(context);
         isHeaderPending = options.header() != CopyOptions.Header.ABSENT;
         Expression.Column field = new Expression.Column(0, "field", DataType.TEXT);
         textCasts = inputColumns.stream()
-                .map(column -> column.type().equals(DataType.TEXT) ? field : new Expression.Cast(field, column.type(), false))
+                .map(column ->
+                        column.type().equals(DataType.TEXT) ? field : new Expression.Cast(field, column.type(), false))
                 .map(cast -> ExpressionCompiler.compileExpression(cast, List.of(field), context))
                 .toList();
     }
@@ -99,7 +109,9 @@ public final class CopyReader implements Iterator<Batch> {
         for (int index = 0; index < vectors.length; index++) {
             Column column = table.getColumns().get(index);
             int inputIndex = inputColumns.indexOf(column);
-            vectors[index] = inputIndex < 0 ? ConstantVector.of(column.type(), null, rowCount) : decodeColumn(inputIndex, fields[inputIndex].build());
+            vectors[index] = inputIndex < 0
+                    ? ConstantVector.of(column.type(), null, rowCount)
+                    : decodeColumn(inputIndex, fields[inputIndex].build());
             checkNotNull(column, vectors[index]);
         }
         return new Batch(vectors, rowCount);
@@ -116,14 +128,18 @@ public final class CopyReader implements Iterator<Batch> {
             Object name = names[index].build().getValue(DataType.TEXT, 0);
             if (!inputColumns.get(index).name().equals(name)) {
                 throw RowParser.createFormatError(
-                        "column name mismatch in header line field %d: got \"%s\", expected \"%s\"".formatted(index + 1, name, inputColumns.get(index).name()));
+                        "column name mismatch in header line field %d: got \"%s\", expected \"%s\""
+                                .formatted(
+                                        index + 1, name, inputColumns.get(index).name()));
             }
         }
         return hasHeader;
     }
 
     private BytesVectorBuilder[] createFields() {
-        return inputColumns.stream().map(_ -> new BytesVectorBuilder(DataType.BYTEA, lineNumbers.length)).toArray(BytesVectorBuilder[]::new);
+        return inputColumns.stream()
+                .map(_ -> new BytesVectorBuilder(DataType.BYTEA, lineNumbers.length))
+                .toArray(BytesVectorBuilder[]::new);
     }
 
     private Vector decodeColumn(int inputIndex, BytesVector fields) {
@@ -147,7 +163,8 @@ public final class CopyReader implements Iterator<Batch> {
         for (int row = 0; row < fields.size(); row++) {
             try {
                 ByteBuffer field = ByteBuffer.wrap(fields.data(), fields.starts()[row], fields.lengths()[row]);
-                builder.appendValue(fields.isNull(row) ? null : valueFormat.readValue(column.type(), options.isBinary(), field));
+                builder.appendValue(
+                        fields.isNull(row) ? null : valueFormat.readValue(column.type(), options.isBinary(), field));
             } catch (NyalaException e) {
                 throw addLocation(e, "line " + lineNumbers[row] + ", column " + column.name());
             }
@@ -165,6 +182,10 @@ public final class CopyReader implements Iterator<Batch> {
     }
 
     private NyalaException addLocation(NyalaException error, String location) {
-        return new NyalaException(error.getSqlState(), "%s (COPY %s, %s)".formatted(error.getMessage(), table.getName(), location), error).withHint(error.getHint());
+        return new NyalaException(
+                        error.getSqlState(),
+                        "%s (COPY %s, %s)".formatted(error.getMessage(), table.getName(), location),
+                        error)
+                .withHint(error.getHint());
     }
 }

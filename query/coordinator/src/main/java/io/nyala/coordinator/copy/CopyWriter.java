@@ -1,20 +1,22 @@
 package io.nyala.coordinator.copy;
 
-import java.util.Arrays;
-import io.nyala.vector.Batch;
-import io.nyala.vector.BytesVector;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.nyala.coordinator.client.ClientChannel;
-import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
-import io.nyala.function.EvaluationContext;
-import java.util.List;
-import io.nyala.coordinator.format.OutputBuffer;
-import io.nyala.coordinator.format.PgValueFormat;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.ResultFormats;
+import io.nyala.coordinator.format.OutputBuffer;
+import io.nyala.coordinator.format.PgValueFormat;
 import io.nyala.coordinator.format.RowEncoder;
+import io.nyala.function.EvaluationContext;
 import io.nyala.function.TextFormat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.DataType;
+import java.util.Arrays;
+import java.util.List;
+
 /** Encodes the rows of COPY TO, one CopyData message per row. */
 public final class CopyWriter {
     static final String CONTROL_CHARACTERS = "\b\t\n\u000B\f\r";
@@ -29,13 +31,16 @@ public final class CopyWriter {
     /** By unsigned byte value: whether it needs quotes in CSV, or a backslash in text. */
     private final boolean[] isSpecial = new boolean[256];
 
-    public CopyWriter(ClientChannel channel, CopyOptions options, List<ResultColumn> columns, EvaluationContext context) {
+    public CopyWriter(
+            ClientChannel channel, CopyOptions options, List<ResultColumn> columns, EvaluationContext context) {
         this.channel = channel;
         this.options = options;
         this.columns = columns;
         this.context = context;
         nullText = options.nullText().getBytes(UTF_8);
-        String specialCharacters = options.format() == CopyOptions.Format.CSV ? "\r\n" + (char) options.quote() : CONTROL_CHARACTERS + "\\";
+        String specialCharacters = options.format() == CopyOptions.Format.CSV
+                ? "\r\n" + (char) options.quote()
+                : CONTROL_CHARACTERS + "\\";
         specialCharacters.chars().forEach(character -> isSpecial[character] = true);
         isSpecial[options.delimiter()] = true;
     }
@@ -47,14 +52,18 @@ public final class CopyWriter {
             output.writeBytes(BinaryRowParser.SIGNATURE);
             output.writeLong(0);
         } else if (options.header() != CopyOptions.Header.ABSENT) {
-            BytesVector[] names = columns.stream().map(column -> (BytesVector) ConstantVector.of(DataType.TEXT, column.name(), 1).value()).toArray(BytesVector[]::new);
+            BytesVector[] names = columns.stream()
+                    .map(column -> (BytesVector)
+                            ConstantVector.of(DataType.TEXT, column.name(), 1).value())
+                    .toArray(BytesVector[]::new);
             writeTextRow(names, 0, new boolean[names.length]);
         }
     }
 
     public void writeBatch(Batch batch) {
         if (options.isBinary()) {
-            RowEncoder encoder = new RowEncoder(batch, ResultColumn.getTypes(columns), ResultFormats.BINARY, new PgValueFormat(context));
+            RowEncoder encoder = new RowEncoder(
+                    batch, ResultColumn.getTypes(columns), ResultFormats.BINARY, new PgValueFormat(context));
             for (int row = 0; row < batch.rowCount(); row++) {
                 encoder.writeRow(row, output);
                 sendRow();
@@ -62,7 +71,8 @@ public final class CopyWriter {
             return;
         }
         BytesVector[] texts = new BytesVector[columns.size()];
-        Arrays.setAll(texts, index -> TextFormat.formatVector(columns.get(index).type(), batch.getColumn(index), context));
+        Arrays.setAll(
+                texts, index -> TextFormat.formatVector(columns.get(index).type(), batch.getColumn(index), context));
         boolean[] isQuoteForced = new boolean[texts.length];
         options.forcedQuotes().forEach(index -> isQuoteForced[index] = true);
         for (int row = 0; row < batch.rowCount(); row++) {
@@ -87,7 +97,11 @@ public final class CopyWriter {
             if (text.isNull(row)) {
                 output.writeBytes(nullText);
             } else {
-                writeField(text.data(), text.starts()[row], text.starts()[row] + text.lengths()[row], isQuoteForced[index]);
+                writeField(
+                        text.data(),
+                        text.starts()[row],
+                        text.starts()[row] + text.lengths()[row],
+                        isQuoteForced[index]);
             }
         }
         output.writeByte('\n');
@@ -99,7 +113,8 @@ public final class CopyWriter {
         for (int offset = start; offset < end; offset++) {
             hasSpecial |= isSpecial[data[offset] & 0xFF];
         }
-        if (options.format() == CopyOptions.Format.CSV && (hasSpecial || isQuoteForced || isAmbiguous(data, start, end))) {
+        if (options.format() == CopyOptions.Format.CSV
+                && (hasSpecial || isQuoteForced || isAmbiguous(data, start, end))) {
             writeQuoted(data, start, end);
         } else if (hasSpecial) {
             writeEscaped(data, start, end);

@@ -2,6 +2,7 @@ package io.nyala.coordinator.copy;
 
 import java.io.IOException;
 import java.io.InputStream;
+
 /** A window on the input of COPY. The unread bytes are bytes[position..limit), and a refill moves them. */
 final class InputBuffer {
     private static final int INITIAL_CAPACITY = 64 << 10;

@@ -1,9 +1,10 @@
 package io.nyala.coordinator.copy;
 
-import io.nyala.vector.BytesVectorBuilder;
-import java.io.IOException;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.vector.BytesVectorBuilder;
+import java.io.IOException;
+
 /** Splits the input of COPY into rows of undecoded fields. */
 interface RowParser {
     int MAX_ROW_BYTES = 64 << 20;
@@ -19,6 +20,7 @@ interface RowParser {
     }
 
     static NyalaException createSizeError() {
-        return new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED, "row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
+        return new NyalaException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED, "row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
     }
 }

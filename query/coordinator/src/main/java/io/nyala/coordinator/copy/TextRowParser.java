@@ -1,10 +1,12 @@
 package io.nyala.coordinator.copy;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.nyala.vector.BytesVectorBuilder;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * Parses COPY's text and CSV formats by PostgreSQL's rules, which CSV libraries cannot express: a quoted empty field
  * differs from NULL, quotes may start inside a field, and text has its own escapes. Fields are unescaped in place.
@@ -71,7 +73,10 @@ final class TextRowParser implements RowParser {
         }
         int length = findLineLength();
         int terminatorLength = input.ensureBytes(length + 1) ? 1 : 0;
-        if (terminatorLength == 1 && input.bytes[input.position + length] == '\r' && input.ensureBytes(length + 2) && input.bytes[input.position + length + 1] == '\n') {
+        if (terminatorLength == 1
+                && input.bytes[input.position + length] == '\r'
+                && input.ensureBytes(length + 2)
+                && input.bytes[input.position + length + 1] == '\n') {
             terminatorLength = 2;
         }
         offset = input.position;
@@ -132,7 +137,9 @@ final class TextRowParser implements RowParser {
             isNull = isNullForced[columnIndex] && isNullText(start, end);
         } else {
             int nullEnd = start + nullText.length;
-            isNull = nullEnd <= rowEnd && (nullEnd == rowEnd || bytes[nullEnd] == delimiter) && isNullText(start, nullEnd);
+            isNull = nullEnd <= rowEnd
+                    && (nullEnd == rowEnd || bytes[nullEnd] == delimiter)
+                    && isNullText(start, nullEnd);
             end = removeBackslashes(bytes);
         }
         if (isNull) {
@@ -152,7 +159,10 @@ final class TextRowParser implements RowParser {
         boolean isQuoted = false;
         while (offset < rowEnd && (isQuoted || bytes[offset] != delimiter)) {
             byte character = bytes[offset++];
-            if (isQuoted && character == escape && offset < rowEnd && (bytes[offset] == quote || bytes[offset] == escape)) {
+            if (isQuoted
+                    && character == escape
+                    && offset < rowEnd
+                    && (bytes[offset] == quote || bytes[offset] == escape)) {
                 bytes[end++] = bytes[offset++];
             } else if (character == quote) {
                 isQuoted = !isQuoted;

@@ -1,10 +1,11 @@
 package io.nyala.coordinator.format;
 
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import io.nyala.common.NyalaException;
-import java.math.RoundingMode;
 import io.nyala.common.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+
 /** PostgreSQL's binary format of numeric: a weight, a sign, a display scale, and digits in base 10000. */
 final class BinaryNumeric {
     private static final int GROUP_LENGTH = 4;
@@ -16,7 +17,8 @@ final class BinaryNumeric {
     static void writeNumeric(BigDecimal value, OutputBuffer output) {
         int scale = Math.max(value.scale(), 0);
         int fractionGroupCount = Math.ceilDiv(scale, GROUP_LENGTH);
-        String digits = value.abs().movePointRight(fractionGroupCount * GROUP_LENGTH).toPlainString();
+        String digits =
+                value.abs().movePointRight(fractionGroupCount * GROUP_LENGTH).toPlainString();
         int[] groups = new int[value.signum() == 0 ? 0 : Math.ceilDiv(digits.length(), GROUP_LENGTH)];
         for (int index = 0; index < groups.length; index++) {
             int end = digits.length() - (groups.length - 1 - index) * GROUP_LENGTH;
@@ -50,11 +52,13 @@ final class BinaryNumeric {
         for (int index = 0; index < groupCount; index++) {
             int group = input.getShort();
             if (group < 0 || group > 9999) {
-                throw new NyalaException(SqlState.INVALID_BINARY_REPRESENTATION, "invalid digit in external \"numeric\" value");
+                throw new NyalaException(
+                        SqlState.INVALID_BINARY_REPRESENTATION, "invalid digit in external \"numeric\" value");
             }
             digits = digits.movePointRight(GROUP_LENGTH).add(BigDecimal.valueOf(group));
         }
-        BigDecimal value = digits.scaleByPowerOfTen((weight + 1 - groupCount) * GROUP_LENGTH).setScale(scale, RoundingMode.DOWN);
+        BigDecimal value = digits.scaleByPowerOfTen((weight + 1 - groupCount) * GROUP_LENGTH)
+                .setScale(scale, RoundingMode.DOWN);
         return sign == 0 ? value : value.negate();
     }
 }

@@ -1,18 +1,19 @@
 package io.nyala.coordinator.format;
 
-import java.util.ArrayList;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import io.nyala.vector.DataType;
-import io.nyala.function.EvaluationContext;
-import io.nyala.vector.Interval;
-import java.util.List;
-import java.time.LocalDate;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.EvaluationContext;
 import io.nyala.function.TextFormat;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Interval;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+
 /** PostgreSQL's binary input functions. */
 final class BinaryReader {
     private static final long MIN_EPOCH_DAY = LocalDate.of(-4712, 1, 1).toEpochDay();
@@ -65,7 +66,9 @@ final class BinaryReader {
             case UUID -> new UUID(input.getLong(), input.getLong()).toString();
             case ARRAY -> readArray(type, input);
             case TEXT, VARCHAR, CHAR, JSON, UNKNOWN, NAME, INTERNAL_CHAR -> parseText(type, readText(input));
-            case RECORD -> throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "input of anonymous composite types is not implemented");
+            case RECORD ->
+                throw new NyalaException(
+                        SqlState.FEATURE_NOT_SUPPORTED, "input of anonymous composite types is not implemented");
         };
     }
 
@@ -85,7 +88,8 @@ final class BinaryReader {
         }
         int elementCount = input.getInt();
         if (dimensionCount != 1 || input.getInt() != 1) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "arrays must have one dimension with lower bound 1");
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "arrays must have one dimension with lower bound 1");
         }
         for (int index = 0; index < elementCount; index++) {
             int length = input.getInt();
@@ -101,7 +105,8 @@ final class BinaryReader {
     /** Converts a count of units since 2000-01-01 to a count since 1970-01-01. */
     private static long readEpochOffset(DataType type, long offset, long unitsPerDay) {
         long epoch = BinaryWriter.EPOCH_DAY * unitsPerDay;
-        return checkRange(type, offset, MIN_EPOCH_DAY * unitsPerDay - epoch, MAX_EPOCH_DAY * unitsPerDay - epoch) + epoch;
+        return checkRange(type, offset, MIN_EPOCH_DAY * unitsPerDay - epoch, MAX_EPOCH_DAY * unitsPerDay - epoch)
+                + epoch;
     }
 
     private static long checkRange(DataType type, long value, long minimum, long maximum) {
@@ -112,6 +117,7 @@ final class BinaryReader {
     }
 
     private static NyalaException createFormatError(DataType type) {
-        return new NyalaException(SqlState.INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type " + type);
+        return new NyalaException(
+                SqlState.INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type " + type);
     }
 }

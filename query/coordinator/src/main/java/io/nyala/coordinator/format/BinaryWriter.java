@@ -1,20 +1,21 @@
 package io.nyala.coordinator.format;
 
-import java.math.BigDecimal;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.nyala.coordinator.format.ValueFormat.ValueWriter;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
-import java.util.HexFormat;
 import io.nyala.vector.Interval;
-import java.util.List;
 import io.nyala.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.nyala.vector.TypeKind;
+import java.math.BigDecimal;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
-import static java.util.Objects.requireNonNull;
-import io.nyala.coordinator.format.ValueFormat.ValueWriter;
+import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's binary output functions. */
 final class BinaryWriter {
@@ -43,7 +44,8 @@ final class BinaryWriter {
         switch (value) {
             case Boolean flag -> output.writeByte(flag ? 1 : 0);
             case Long number -> writeInteger(type.kind(), number, output);
-            case Double number when type.kind() == TypeKind.REAL -> output.writeInt(Float.floatToIntBits(number.floatValue()));
+            case Double number
+            when type.kind() == TypeKind.REAL -> output.writeInt(Float.floatToIntBits(number.floatValue()));
             case Double number -> output.writeLong(Double.doubleToLongBits(number));
             case BigDecimal number -> BinaryNumeric.writeNumeric(number, output);
             case String text -> writeString(type, text, output);
@@ -53,7 +55,8 @@ final class BinaryWriter {
                 output.writeInt(interval.days());
                 output.writeInt(interval.months());
             }
-            case List<?> elements when type.kind() == TypeKind.ARRAY -> writeArray(type.getElementType(), elements, output);
+            case List<?> elements
+            when type.kind() == TypeKind.ARRAY -> writeArray(type.getElementType(), elements, output);
             case List<?> fields -> writeRecord(type.children(), fields, output);
             default -> throw new IllegalArgumentException("unexpected value class " + value.getClass());
         }
@@ -73,7 +76,9 @@ final class BinaryWriter {
     private static void writeString(DataType type, String text, OutputBuffer output) {
         switch (type.kind()) {
             case UUID -> output.writeBytes(HexFormat.of().parseHex(text.replace("-", "")));
-            case CHAR -> output.writeText(text + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length()))));
+            case CHAR ->
+                output.writeText(text
+                        + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length()))));
             default -> output.writeText(text);
         }
     }

@@ -1,10 +1,11 @@
 package io.nyala.coordinator.format;
 
-import java.nio.ByteBuffer;
-import io.nyala.vector.DataType;
 import io.nyala.function.EvaluationContext;
-import io.nyala.vector.FlatVector;
 import io.nyala.function.TextFormat;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import java.nio.ByteBuffer;
+
 /** PostgreSQL's text and binary formats. context supplies the time zone and the names of catalog objects. */
 public record PgValueFormat(EvaluationContext context) implements ValueFormat {
     @Override

@@ -1,13 +1,14 @@
 package io.nyala.coordinator.session;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import io.nyala.common.Futures;
-import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Lets other threads and the statement timeout end what a session's thread is waiting for. */
 public final class Cancellation {
     private @Nullable NyalaException reason;
@@ -51,7 +52,8 @@ public final class Cancellation {
         if (timeoutMillis > 0 && timer == null) {
             CompletableFuture<Boolean> newTimer = new CompletableFuture<>();
             timer = newTimer;
-            newTimer.completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS).thenRun(() -> handleTimeout(newTimer));
+            newTimer.completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS)
+                    .thenRun(() -> handleTimeout(newTimer));
         }
     }
 

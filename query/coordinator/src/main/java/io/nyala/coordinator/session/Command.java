@@ -1,8 +1,9 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.client.ResultColumn;
 import java.util.List;
 import java.util.Optional;
-import io.nyala.coordinator.client.ResultColumn;
+
 /** The implementation of one kind of statement. An instance serves one execution, or one description. */
 public interface Command {
     /** Returns the result columns, or nothing if the statement returns no row set. Has no side effects. */

@@ -1,8 +1,9 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.vector.Batch;
 import java.util.List;
-import io.nyala.coordinator.client.ResultColumn;
+
 /**
  * The outcome of a statement.
  *
@@ -14,6 +15,7 @@ public record CommandResult(String tag, boolean isCounted, RowSource rows) {
     }
 
     public static CommandResult ofRows(String tag, List<ResultColumn> columns, List<? extends List<?>> rows) {
-        return new CommandResult(tag, false, RowSource.ofBatches(List.of(Batch.fromRows(ResultColumn.getTypes(columns), rows))));
+        return new CommandResult(
+                tag, false, RowSource.ofBatches(List.of(Batch.fromRows(ResultColumn.getTypes(columns), rows))));
     }
 }

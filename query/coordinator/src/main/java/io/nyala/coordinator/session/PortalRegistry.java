@@ -1,10 +1,11 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
+
 /** A session's portals and cursors, which share one namespace. */
 public final class PortalRegistry {
     private static final int MAX_PORTAL_COUNT = 1000;
@@ -28,7 +29,9 @@ public final class PortalRegistry {
         } else if (entries.containsKey(name)) {
             throw new NyalaException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
         } else if (entries.size() >= MAX_PORTAL_COUNT) {
-            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_PORTAL_COUNT + " open cursors and portals");
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a session can have at most " + MAX_PORTAL_COUNT + " open cursors and portals");
         }
         entries.put(name, new Entry(portal, isHoldable ? Lifetime.SESSION_AFTER_COMMIT : Lifetime.TRANSACTION));
     }

@@ -1,15 +1,16 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.analyzer.Parameters;
-import java.util.ArrayList;
-import io.nyala.vector.DataType;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StaleStatementException;
 import io.nyala.coordinator.client.StatementDescription;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** A parsed statement that can be bound many times. It is planned anew, with the bound values, at each execution. */
 public final class PreparedStatement {
     private final @Nullable ParsedStatement parsed;
@@ -31,7 +32,9 @@ public final class PreparedStatement {
 
     /** Analyzes the statement only if a type has to be inferred. */
     public List<DataType> getParameterTypes(Session session) {
-        return declaredTypes.contains(DataType.UNKNOWN) ? getDescription(session).parameterTypes() : declaredTypes;
+        return declaredTypes.contains(DataType.UNKNOWN)
+                ? getDescription(session).parameterTypes()
+                : declaredTypes;
     }
 
     /** Analyzes the statement on the first call. Later executions must return the same columns. */
@@ -59,14 +62,19 @@ public final class PreparedStatement {
         Command command = session.createCommand(parsed.statement());
         List<ResultColumn> columns = command.describeColumns(context).orElse(null);
         command.analyzeParameters(context);
-        return new StatementDescription(replaceUnknownTypes(context.getInferredTypes().orElse(declaredTypes)), columns);
+        return new StatementDescription(
+                replaceUnknownTypes(context.getInferredTypes().orElse(declaredTypes)), columns);
     }
 
     private static List<DataType> replaceUnknownTypes(List<DataType> types) {
-        return types.stream().map(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type).toList();
+        return types.stream()
+                .map(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type)
+                .toList();
     }
 
     private static List<Map.Entry<String, Integer>> getSignature(List<ResultColumn> columns) {
-        return columns.stream().map(column -> Map.entry(column.name(), column.type().getOid())).toList();
+        return columns.stream()
+                .map(column -> Map.entry(column.name(), column.type().getOid()))
+                .toList();
     }
 }

@@ -1,12 +1,13 @@
 package io.nyala.coordinator.session;
 
-import java.util.ArrayList;
-import io.nyala.vector.Batch;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Column;
-import io.nyala.vector.DataType;
-import java.util.List;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Rows that INSERT ... VALUES statements have added to one table, and that are not yet in a file. */
 final class RowBuffer {
     private final TableMetadata table;

@@ -1,10 +1,11 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.vector.Batch;
+import io.nyala.vector.Vector;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import io.nyala.vector.Vector;
+
 /** A forward-only position in a complete result. Closing it frees the result. */
 public final class RowSource implements AutoCloseable {
     private final Iterator<Batch> batches;

@@ -1,35 +1,35 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.system.CatalogView;
 import io.nyala.analyzer.Parameters;
-import io.nyala.metadata.CommitResult;
-import java.time.temporal.ChronoUnit;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
-import io.nyala.vector.DataType;
-import io.nyala.function.EvaluationContext;
-import java.util.function.Function;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.coordinator.client.Notice;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
-import io.nyala.parser.ast.ParsedStatement;
-import io.nyala.coordinator.format.PgValueFormat;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.ResultFormats;
-import io.nyala.metadata.Role;
-import io.nyala.function.SessionFunctions;
+import io.nyala.coordinator.client.StatementDescription;
+import io.nyala.coordinator.format.PgValueFormat;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
-import io.nyala.parser.SqlParser;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.client.StatementDescription;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Role;
+import io.nyala.parser.SqlParser;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Statement;
+import io.nyala.vector.DataType;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one client, and the boundaries of its transactions. */
 public final class Session implements ClientSession {
@@ -44,7 +44,12 @@ public final class Session implements ClientSession {
     private final PortalRegistry portals = new PortalRegistry();
     private @Nullable Transaction transaction;
 
-    public Session(Services services, Function<Statement, Command> commandFactory, Role role, Map<String, String> startupSettings, ClientChannel channel) {
+    public Session(
+            Services services,
+            Function<Statement, Command> commandFactory,
+            Role role,
+            Map<String, String> startupSettings,
+            ClientChannel channel) {
         this.services = services;
         this.commandFactory = commandFactory;
         this.channel = channel;
@@ -58,7 +63,8 @@ public final class Session implements ClientSession {
         statements.removeStatement("");
         portals.closePortal("");
         List<StatementPortal> scriptPortals = SqlParser.parseStatements(sql).stream()
-                .map(parsed -> new StatementPortal(this, new PreparedStatement(parsed, List.of()), Parameters.NONE, ResultFormats.TEXT))
+                .map(parsed -> new StatementPortal(
+                        this, new PreparedStatement(parsed, List.of()), Parameters.NONE, ResultFormats.TEXT))
                 .toList();
         portals.setScriptPortals(scriptPortals);
         return List.copyOf(scriptPortals);
@@ -69,7 +75,8 @@ public final class Session implements ClientSession {
         statements.removeStatement("");
         List<ParsedStatement> parsed = SqlParser.parseStatements(sql);
         if (parsed.size() > 1) {
-            throw new NyalaException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+            throw new NyalaException(
+                    SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
         PreparedStatement statement = new PreparedStatement(parsed.isEmpty() ? null : parsed.getFirst(), declaredTypes);
         if (!statementName.isEmpty()) {
@@ -98,9 +105,12 @@ public final class Session implements ClientSession {
     public void bindPortal(String portalName, String statementName, List<Object> values, ResultFormats formats) {
         PreparedStatement statement = statements.getStatement(statementName);
         List<DataType> types = statement.getParameterTypes(this);
-        List<Literal> literals = IntStream.range(0, types.size()).mapToObj(index -> new Literal(values.get(index), types.get(index))).toList();
+        List<Literal> literals = IntStream.range(0, types.size())
+                .mapToObj(index -> new Literal(values.get(index), types.get(index)))
+                .toList();
         getTransaction();
-        portals.addPortal(portalName, new StatementPortal(this, statement, new Parameters.Bound(literals), formats), false);
+        portals.addPortal(
+                portalName, new StatementPortal(this, statement, new Parameters.Bound(literals), formats), false);
     }
 
     @Override
@@ -147,8 +157,10 @@ public final class Session implements ClientSession {
     @Override
     public PgValueFormat getValueFormat() {
         long nowMicros = getNowMicros();
-        SessionFunctions functions = (name, arguments) -> createCatalogView(services.metadata().getSnapshot()).invokeFunction(name, arguments);
-        return new PgValueFormat(new EvaluationContext(settings.getZone(), getTransaction().getStartMicros(), nowMicros, functions));
+        SessionFunctions functions = (name, arguments) ->
+                createCatalogView(services.metadata().getSnapshot()).invokeFunction(name, arguments);
+        return new PgValueFormat(
+                new EvaluationContext(settings.getZone(), getTransaction().getStartMicros(), nowMicros, functions));
     }
 
     @Override
@@ -235,7 +247,8 @@ public final class Session implements ClientSession {
 
     public void sendNotice(Notice notice) {
         String threshold = settings.getValue(Setting.CLIENT_MIN_MESSAGES);
-        if (!threshold.equals("error") && (!threshold.equals("warning") || notice.severity() == Notice.Severity.WARNING)) {
+        if (!threshold.equals("error")
+                && (!threshold.equals("warning") || notice.severity() == Notice.Severity.WARNING)) {
             channel.sendNotice(notice);
         }
     }
@@ -258,7 +271,11 @@ public final class Session implements ClientSession {
     }
 
     CatalogView createCatalogView(MetadataSnapshot committedSnapshot) {
-        return new CatalogView(getTransaction().applyChanges(committedSnapshot), roleId, new CatalogView.Environment(settings, channel.getProcessId(), services.membership(), services.history()));
+        return new CatalogView(
+                getTransaction().applyChanges(committedSnapshot),
+                roleId,
+                new CatalogView.Environment(
+                        settings, channel.getProcessId(), services.membership(), services.history()));
     }
 
     static long getNowMicros() {

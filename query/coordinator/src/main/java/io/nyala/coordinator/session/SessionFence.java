@@ -1,12 +1,13 @@
 package io.nyala.coordinator.session;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
 /** One session's use of the visibility fence, and the highest metadata version that it has seen or written. */
 final class SessionFence {
     private record Poll(long startNanos, boolean allowsStale, CompletableFuture<MetadataSnapshot> result) {}
@@ -34,7 +35,8 @@ final class SessionFence {
                 && poll.allowsStale() == allowsStale
                 && poll.result().state() == Future.State.SUCCESS) {
             MetadataSnapshot local = metadata.getSnapshot();
-            if (local.getVersion() >= Math.max(minVersion, poll.result().resultNow().getVersion())) {
+            if (local.getVersion()
+                    >= Math.max(minVersion, poll.result().resultNow().getVersion())) {
                 return CompletableFuture.completedFuture(local);
             }
         }

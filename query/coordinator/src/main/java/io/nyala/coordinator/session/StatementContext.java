@@ -1,40 +1,40 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.analyzer.AnalysisContext;
+import io.nyala.analyzer.Analyzer;
+import io.nyala.analyzer.Parameters;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.QueryRequest;
 import io.nyala.coordinator.attempt.QueryResult;
 import io.nyala.coordinator.attempt.RunOptions;
 import io.nyala.coordinator.history.TrackedQuery;
 import io.nyala.coordinator.proto.QueryInfo;
-import io.nyala.analyzer.AnalysisContext;
-import io.nyala.analyzer.Analyzer;
+import io.nyala.coordinator.setting.SessionSettings;
+import io.nyala.coordinator.setting.Setting;
 import io.nyala.coordinator.system.CatalogView;
-import io.nyala.analyzer.Parameters;
-import io.nyala.vector.Batch;
-import io.nyala.metadata.Change;
-import io.nyala.plan.ColumnAllocator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.nyala.vector.DataType;
 import io.nyala.function.EvaluationContext;
-import java.util.function.Function;
-import java.util.concurrent.Future;
-import java.util.List;
-import java.util.Map;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
-import java.util.Objects;
-import java.util.Optional;
-import io.nyala.plan.PlanNode;
+import io.nyala.metadata.TableMetadata;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.QueryPlanner;
-import io.nyala.coordinator.setting.SessionSettings;
-import io.nyala.coordinator.setting.Setting;
-import io.nyala.common.SqlState;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.function.expression.Expression;
+import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement: its snapshot, its planning, and its entry in the query history. */
 public final class StatementContext {
@@ -111,7 +111,9 @@ public final class StatementContext {
                 ? CompletableFuture.completedFuture(pinnedSnapshot)
                 : session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
         updateInfo(_ -> {});
-        MetadataSnapshot snapshot = fence.state() == Future.State.SUCCESS ? fence.resultNow() : session.getServices().metadata().getSnapshot();
+        MetadataSnapshot snapshot = fence.state() == Future.State.SUCCESS
+                ? fence.resultNow()
+                : session.getServices().metadata().getSnapshot();
         Supplier<T> outcome = tryPlanning(snapshot, planner);
         long waitStartNanos = System.nanoTime();
         MetadataSnapshot fencedSnapshot = session.getCancellation().awaitResult(fence);
@@ -129,7 +131,8 @@ public final class StatementContext {
 
     /** Applies planner to the local snapshot, for a statement whose result does not depend on the metadata. */
     public <T> T planUnfenced(Function<Scope, T> planner) {
-        return tryPlanning(session.getServices().metadata().getSnapshot(), planner).get();
+        return tryPlanning(session.getServices().metadata().getSnapshot(), planner)
+                .get();
     }
 
     public Plan createPlan(Scope planScope, PlanNode root, List<Expression.Column> resultColumns) {
@@ -138,7 +141,8 @@ public final class StatementContext {
                 planScope.getSnapshot(),
                 planScope.evaluationContext(),
                 planScope.columnAllocator(),
-                Math.max(1, services.membership().getView().getAvailableWorkers().size()),
+                Math.max(
+                        1, services.membership().getView().getAvailableWorkers().size()),
                 services.queryMemoryBytes(),
                 session.getSettings().getDisabledRules());
         return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, planningContext));
@@ -157,8 +161,11 @@ public final class StatementContext {
     /** Runs plan to completion. The caller closes the result. */
     public QueryResult runPlan(Plan plan, RunOptions options) {
         TrackedQuery query = getTrackedQuery();
-        QueryRequest request = new QueryRequest(plan.query(), plan.scope().getSnapshot(), plan.scope().evaluationContext(), options);
-        return session.getCancellation().runCancellable(query::cancelQuery, () -> session.getServices().runner().runQuery(request, query));
+        QueryRequest request = new QueryRequest(
+                plan.query(), plan.scope().getSnapshot(), plan.scope().evaluationContext(), options);
+        return session.getCancellation()
+                .runCancellable(
+                        query::cancelQuery, () -> session.getServices().runner().runQuery(request, query));
     }
 
     /** Waits for future, and cancels it if the statement is cancelled. */
@@ -175,7 +182,9 @@ public final class StatementContext {
     /** @param commandName the statement's name in the error message */
     public void checkWritable(String commandName) {
         if (session.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)) {
-            throw new NyalaException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + commandName + " in a read-only transaction");
+            throw new NyalaException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute " + commandName + " in a read-only transaction");
         }
     }
 
@@ -216,7 +225,8 @@ public final class StatementContext {
             TableMetadata table = buffer.getTable();
             List<Batch> batches = buffer.getBatches();
             TableWriter writer = new TableWriter(this, table);
-            Plan plan = writer.planWrite(createScope(getUnfencedSnapshot()), batches::iterator, batches.stream().mapToLong(Batch::rowCount).sum());
+            Plan plan = writer.planWrite(createScope(getUnfencedSnapshot()), batches, (double)
+                    batches.stream().mapToLong(Batch::rowCount).sum());
             writer.appendFiles(writer.runWrite(plan, getRunOptions(true, false)).files());
             buffers.remove(table.getId());
         }
@@ -225,7 +235,9 @@ public final class StatementContext {
     /** Enters the statement into the query history on the first call. */
     public TrackedQuery getTrackedQuery() {
         if (trackedQuery == null) {
-            trackedQuery = session.getServices().history().startQuery(session.getSettings().getValue(Setting.SESSION_AUTHORIZATION), text);
+            trackedQuery = session.getServices()
+                    .history()
+                    .startQuery(session.getSettings().getValue(Setting.SESSION_AUTHORIZATION), text);
         }
         return trackedQuery;
     }
@@ -243,7 +255,8 @@ public final class StatementContext {
     }
 
     private MetadataSnapshot getUnfencedSnapshot() {
-        return Objects.requireNonNullElseGet(getTransaction().getPinnedSnapshot(), session.getServices().metadata()::getSnapshot);
+        return Objects.requireNonNullElseGet(
+                getTransaction().getPinnedSnapshot(), session.getServices().metadata()::getSnapshot);
     }
 
     /** Returns a supplier that gives the result of planner or throws its error. */
@@ -267,10 +280,17 @@ public final class StatementContext {
 
     private Scope createScope(MetadataSnapshot committedSnapshot) {
         CatalogView catalog = session.createCatalogView(committedSnapshot);
-        EvaluationContext evaluationContext = new EvaluationContext(session.getSettings().getZone(), getTransaction().getStartMicros(), startMicros, catalog);
+        EvaluationContext evaluationContext = new EvaluationContext(
+                session.getSettings().getZone(), getTransaction().getStartMicros(), startMicros, catalog);
         ColumnAllocator allocator = new ColumnAllocator();
         Analyzer analyzer = new Analyzer(new AnalysisContext(
-                catalog.getSnapshot(), catalog.getSearchPath(), catalog.getRole().name(), catalog, evaluationContext, parameters, allocator));
+                catalog.getSnapshot(),
+                catalog.getSearchPath(),
+                catalog.getRole().name(),
+                catalog,
+                evaluationContext,
+                parameters,
+                allocator));
         return new Scope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
     }
 

@@ -1,20 +1,22 @@
 package io.nyala.coordinator.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.analyzer.Parameters;
-import io.nyala.parser.ast.Statement;
-import java.util.function.Supplier;
-import io.nyala.vector.Batch;
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
-import java.util.Optional;
-import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.ResultFormats;
-import io.nyala.common.SqlState;
-import static java.util.Objects.requireNonNull;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Statement;
+import io.nyala.vector.Batch;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** A portal of the protocol, or a cursor. It analyzes and runs its statement on first use. */
 public final class StatementPortal implements Portal {
     private final Session session;
@@ -100,7 +102,10 @@ public final class StatementPortal implements Portal {
             session.beginStatement(parsed.statement());
             StatementContext context = new StatementContext(session, redactText(parsed), parameters);
             Command command = session.createCommand(parsed.statement());
-            execution = new Execution(command, context, runStep(context, () -> command.describeColumns(context).map(this::checkColumns)));
+            execution = new Execution(
+                    command,
+                    context,
+                    runStep(context, () -> command.describeColumns(context).map(this::checkColumns)));
         }
         return execution;
     }
@@ -123,8 +128,10 @@ public final class StatementPortal implements Portal {
     /** Returns the text for the query history, which must hold no password. */
     private static String redactText(ParsedStatement parsed) {
         return switch (parsed.statement()) {
-            case Statement.CreateRole role when role.options().password() != null -> "CREATE ROLE " + role.name() + " PASSWORD <redacted>";
-            case Statement.AlterRole role when role.options().password() != null -> "ALTER ROLE " + role.name() + " PASSWORD <redacted>";
+            case Statement.CreateRole role
+            when role.options().password() != null -> "CREATE ROLE " + role.name() + " PASSWORD <redacted>";
+            case Statement.AlterRole role
+            when role.options().password() != null -> "ALTER ROLE " + role.name() + " PASSWORD <redacted>";
             default -> parsed.text();
         };
     }

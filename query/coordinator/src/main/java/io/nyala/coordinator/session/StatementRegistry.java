@@ -1,9 +1,10 @@
 package io.nyala.coordinator.session;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+
 /** A session's prepared statements. Those of the protocol and of PREPARE share one namespace. */
 public final class StatementRegistry {
     private static final int MAX_STATEMENT_COUNT = 10_000;
@@ -13,10 +14,13 @@ public final class StatementRegistry {
     /** The empty name replaces the unnamed statement. */
     public void addStatement(String name, PreparedStatement statement) {
         if (!name.isEmpty() && statements.containsKey(name)) {
-            throw new NyalaException(SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
+            throw new NyalaException(
+                    SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         if (!name.isEmpty() && statements.size() >= MAX_STATEMENT_COUNT) {
-            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_STATEMENT_COUNT + " prepared statements");
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a session can have at most " + MAX_STATEMENT_COUNT + " prepared statements");
         }
         statements.put(name, statement);
     }
@@ -24,7 +28,8 @@ public final class StatementRegistry {
     public PreparedStatement getStatement(String name) {
         PreparedStatement statement = statements.get(name);
         if (statement == null) {
-            throw new NyalaException(SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"" + name + "\" does not exist");
+            throw new NyalaException(
+                    SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"" + name + "\" does not exist");
         }
         return statement;
     }

@@ -3,20 +3,20 @@ package io.nyala.coordinator.session;
 import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.attempt.QueryResult;
 import io.nyala.coordinator.attempt.RunOptions;
-import io.nyala.vector.Batch;
+import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.execution.write.WriteResult;
+import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.VirtualTable;
+import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
-import java.util.stream.IntStream;
+import io.nyala.vector.Vector;
 import java.util.Iterator;
 import java.util.List;
-import io.nyala.plan.PlanNode;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.vector.Vector;
-import io.nyala.plan.VirtualTable;
-import io.nyala.execution.write.WriteResult;
-import io.nyala.coordinator.session.StatementContext.Plan;
-import io.nyala.function.expression.Expression;
+import java.util.stream.IntStream;
 
 /** Plans and runs the write of rows to one table, and adds the new files to the session's transaction. */
 public final class TableWriter {
@@ -35,10 +35,18 @@ public final class TableWriter {
     public Plan planWrite(Scope scope, PlanNode input, List<Expression.Column> inputColumns) {
         List<Column> columns = table.getColumns();
         List<PlanNode.ScanColumn> writtenColumns = IntStream.range(0, columns.size())
-                .mapToObj(index -> new PlanNode.ScanColumn(inputColumns.get(index), columns.get(index).id(), table.getPartitionKey().indexOf(columns.get(index))))
+                .mapToObj(index -> new PlanNode.ScanColumn(
+                        inputColumns.get(index),
+                        columns.get(index).id(),
+                        table.getPartitionKey().indexOf(columns.get(index))))
                 .toList();
         Expression.Column output = scope.columnAllocator().allocateColumn("files", DataType.BYTEA);
-        PlanNode write = new PlanNode.TableWrite(input, table.getId(), writtenColumns, columns.stream().map(Column::name).toList(), output);
+        PlanNode write = new PlanNode.TableWrite(
+                input,
+                table.getId(),
+                writtenColumns,
+                columns.stream().map(Column::name).toList(),
+                output);
         return context.createPlan(scope, write, List.of(output));
     }
 
@@ -48,7 +56,10 @@ public final class TableWriter {
                 .map(column -> scope.columnAllocator().allocateColumn(column.name(), column.type()))
                 .toList();
         PlanNode scan = new PlanNode.VirtualScan(
-                new ClientRows(table.getColumns(), batches, estimatedRowCount), outputs, IntStream.range(0, outputs.size()).boxed().toList(), Expression.Literal.TRUE);
+                new ClientRows(table.getColumns(), batches, estimatedRowCount),
+                outputs,
+                IntStream.range(0, outputs.size()).boxed().toList(),
+                Expression.Literal.TRUE);
         return planWrite(scope, scan, outputs);
     }
 
@@ -68,7 +79,8 @@ public final class TableWriter {
         }
     }
 
-    private record ClientRows(List<Column> columns, Iterable<Batch> batches, double estimatedRowCount) implements VirtualTable {
+    private record ClientRows(List<Column> columns, Iterable<Batch> batches, double estimatedRowCount)
+            implements VirtualTable {
         @Override
         public String getName() {
             return "client rows";
@@ -101,7 +113,9 @@ public final class TableWriter {
                 @Override
                 public Batch next() {
                     Batch batch = source.next();
-                    return new Batch(scan.columnIndexes().stream().map(batch::getColumn).toArray(Vector[]::new), batch.rowCount());
+                    return new Batch(
+                            scan.columnIndexes().stream().map(batch::getColumn).toArray(Vector[]::new),
+                            batch.rowCount());
                 }
             };
         }

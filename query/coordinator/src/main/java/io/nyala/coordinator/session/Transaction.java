@@ -1,25 +1,31 @@
 package io.nyala.coordinator.session;
 
-import java.util.ArrayList;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.setting.SessionSettings;
+import io.nyala.coordinator.setting.Setting;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.TableMetadata;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
 import java.util.Optional;
-import io.nyala.coordinator.setting.SessionSettings;
 import java.util.Set;
-import io.nyala.coordinator.setting.Setting;
-import io.nyala.common.SqlState;
-import io.nyala.metadata.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
 /** The uncommitted work of a session. Nothing of it is visible elsewhere before commit, which is one catalog commit. */
 public final class Transaction {
-    private record Savepoint(String name, int changeCount, int writeCount, Set<Change.RecordLabel> labels, SessionSettings.State settings) {}
+    private record Savepoint(
+            String name,
+            int changeCount,
+            int writeCount,
+            Set<Change.RecordLabel> labels,
+            SessionSettings.State settings) {}
 
     private final MetadataService metadata;
     private final SessionSettings settings;
@@ -112,7 +118,8 @@ public final class Transaction {
     }
 
     /** Returns the snapshot that all statements read under REPEATABLE READ, once the first has run. */
-    @Nullable MetadataSnapshot getPinnedSnapshot() {
+    @Nullable
+    MetadataSnapshot getPinnedSnapshot() {
         return pinnedSnapshot;
     }
 
@@ -180,7 +187,8 @@ public final class Transaction {
     private int findSavepoint(String name) {
         int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
         if (index < 0) {
-            throw new NyalaException(SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+            throw new NyalaException(
+                    SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
         }
         return index;
     }

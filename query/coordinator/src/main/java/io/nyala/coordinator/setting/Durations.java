@@ -1,15 +1,20 @@
 package io.nyala.coordinator.setting;
 
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /** The text form of time settings. A number without a unit counts milliseconds. */
 final class Durations {
     private record Unit(String symbol, long millis) {}
 
     private static final List<Unit> UNITS = List.of(
-            new Unit("d", 86_400_000), new Unit("h", 3_600_000), new Unit("min", 60_000), new Unit("s", 1000), new Unit("ms", 1));
+            new Unit("d", 86_400_000),
+            new Unit("h", 3_600_000),
+            new Unit("min", 60_000),
+            new Unit("s", 1000),
+            new Unit("ms", 1));
     private static final Pattern DURATION = Pattern.compile("\\s*(\\d{1,12}(?:\\.\\d{0,9})?)\\s*([a-z]*)\\s*");
 
     private Durations() {}
@@ -28,7 +33,10 @@ final class Durations {
     }
 
     static String formatMillis(long millis) {
-        Unit unit = UNITS.stream().filter(candidate -> millis % candidate.millis() == 0).findFirst().orElseThrow();
+        Unit unit = UNITS.stream()
+                .filter(candidate -> millis % candidate.millis() == 0)
+                .findFirst()
+                .orElseThrow();
         return millis == 0 ? "0" : millis / unit.millis() + unit.symbol();
     }
 }

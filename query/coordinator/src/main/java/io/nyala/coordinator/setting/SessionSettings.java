@@ -1,30 +1,41 @@
 package io.nyala.coordinator.setting;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.TextFormat;
+import io.nyala.optimizer.OptionalRule;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
-import io.nyala.optimizer.OptionalRule;
-import java.util.regex.Pattern;
 import java.util.Set;
-import io.nyala.common.SqlState;
-import io.nyala.function.TextFormat;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** The values of one session's settings. Thread-safe, because functions read and set them during a query. */
 public final class SessionSettings {
     private static final int MAX_VALUE_LENGTH = 8192;
     private static final Set<Setting> REPORTED_SETTINGS = EnumSet.of(
-            Setting.APPLICATION_NAME, Setting.CLIENT_ENCODING, Setting.DATE_STYLE, Setting.DEFAULT_TRANSACTION_READ_ONLY,
-            Setting.IN_HOT_STANDBY, Setting.INTEGER_DATETIMES, Setting.INTERVAL_STYLE, Setting.IS_SUPERUSER,
-            Setting.SERVER_ENCODING, Setting.SERVER_VERSION, Setting.SESSION_AUTHORIZATION,
-            Setting.STANDARD_CONFORMING_STRINGS, Setting.TIME_ZONE);
-    private static final Pattern STARTUP_OPTION = Pattern.compile("\\G\\s*(?:-c\\s*|--)([\\w.-]+)=((?:[^\\s\\\\]++|\\\\.)*+)\\s*");
+            Setting.APPLICATION_NAME,
+            Setting.CLIENT_ENCODING,
+            Setting.DATE_STYLE,
+            Setting.DEFAULT_TRANSACTION_READ_ONLY,
+            Setting.IN_HOT_STANDBY,
+            Setting.INTEGER_DATETIMES,
+            Setting.INTERVAL_STYLE,
+            Setting.IS_SUPERUSER,
+            Setting.SERVER_ENCODING,
+            Setting.SERVER_VERSION,
+            Setting.SESSION_AUTHORIZATION,
+            Setting.STANDARD_CONFORMING_STRINGS,
+            Setting.TIME_ZONE);
+    private static final Pattern STARTUP_OPTION =
+            Pattern.compile("\\G\\s*(?:-c\\s*|--)([\\w.-]+)=((?:[^\\s\\\\]++|\\\\.)*+)\\s*");
 
     /** The values at one moment, which a rollback restores. localValues last until the end of the transaction. */
     public record State(Map<Setting, String> sessionValues, Map<Setting, String> localValues) {}
@@ -95,7 +106,8 @@ public final class SessionSettings {
     }
 
     public Set<OptionalRule> getDisabledRules() {
-        return SettingValues.parseRules(Setting.DISABLED_OPTIMIZER_RULES.getSqlName(), getValue(Setting.DISABLED_OPTIMIZER_RULES));
+        return SettingValues.parseRules(
+                Setting.DISABLED_OPTIMIZER_RULES.getSqlName(), getValue(Setting.DISABLED_OPTIMIZER_RULES));
     }
 
     /** @param text null for the value that the session started with */
@@ -107,7 +119,8 @@ public final class SessionSettings {
         Map<Setting, String> sessionValues = new HashMap<>(state.sessionValues());
         Map<Setting, String> localValues = new HashMap<>(state.localValues());
         localValues.remove(setting);
-        boolean isTransactionMode = setting == Setting.TRANSACTION_ISOLATION || setting == Setting.TRANSACTION_READ_ONLY;
+        boolean isTransactionMode =
+                setting == Setting.TRANSACTION_ISOLATION || setting == Setting.TRANSACTION_READ_ONLY;
         (isLocal || isTransactionMode ? localValues : sessionValues).put(setting, value);
         state = new State(Map.copyOf(sessionValues), Map.copyOf(localValues));
     }
@@ -144,7 +157,8 @@ public final class SessionSettings {
         Matcher matcher = STARTUP_OPTION.matcher(options);
         int end = 0;
         while (matcher.find()) {
-            applyStartupValue(matcher.group(1).replace('-', '_'), matcher.group(2).replaceAll("\\\\(.)", "$1"));
+            applyStartupValue(
+                    matcher.group(1).replace('-', '_'), matcher.group(2).replaceAll("\\\\(.)", "$1"));
             end = matcher.end();
         }
         if (!options.substring(end).isBlank()) {
@@ -162,7 +176,8 @@ public final class SessionSettings {
         if (text.length() > MAX_VALUE_LENGTH) {
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "value of parameter \"%s\" exceeds %d characters".formatted(setting.getSqlName(), MAX_VALUE_LENGTH));
+                    "value of parameter \"%s\" exceeds %d characters"
+                            .formatted(setting.getSqlName(), MAX_VALUE_LENGTH));
         }
         return setting.parseValue(text);
     }

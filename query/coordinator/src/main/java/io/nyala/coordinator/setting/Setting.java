@@ -1,12 +1,5 @@
 package io.nyala.coordinator.setting;
 
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.Locale;
-import java.util.Map;
-import io.nyala.common.NyalaException;
-import java.util.Optional;
-import io.nyala.common.SqlState;
 import static io.nyala.coordinator.setting.SettingParser.BOOLEAN;
 import static io.nyala.coordinator.setting.SettingParser.DURATION;
 import static io.nyala.coordinator.setting.SettingParser.READ_ONLY;
@@ -15,38 +8,112 @@ import static io.nyala.coordinator.setting.SettingParser.ofChoice;
 import static io.nyala.coordinator.setting.SettingParser.ofFixedValue;
 import static io.nyala.coordinator.setting.SettingParser.ofInteger;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
 /** The settings of a session. docs/settings.md is generated from these constants. */
 @SuppressWarnings("ImmutableEnumChecker") // The parsers are stateless.
 public enum Setting {
-    SYNC_MODE("sync_mode", "on", BOOLEAN, "on acknowledges a write once every coordinator's later queries see it; off, as soon as it is durable."),
-    MIN_METADATA_VERSION("min_metadata_version", "0", ofInteger(0, Long.MAX_VALUE), "The lowest metadata version that statements may read. The coordinator catches up or returns an error."),
-    ALLOW_STALE_READS("allow_stale_reads", "off", BOOLEAN, "Reads the local snapshot when neither the witnesses nor the catalog can be reached."),
-    MAX_QUERY_ATTEMPTS("max_query_attempts", "3", ofInteger(1, 10), "Whole-query attempts. 1 returns the first failure and turns hedging off."),
-    INSTANCES_PER_NODE("instances_per_node", "0", ofInteger(0, 1024), "Instances of each fragment on each node. 0 is automatic."),
+    SYNC_MODE(
+            "sync_mode",
+            "on",
+            BOOLEAN,
+            "on acknowledges a write once every coordinator's later queries see it; off, as soon as it is durable."),
+    MIN_METADATA_VERSION(
+            "min_metadata_version",
+            "0",
+            ofInteger(0, Long.MAX_VALUE),
+            "The lowest metadata version that statements may read. The coordinator catches up or returns an error."),
+    ALLOW_STALE_READS(
+            "allow_stale_reads",
+            "off",
+            BOOLEAN,
+            "Reads the local snapshot when neither the witnesses nor the catalog can be reached."),
+    MAX_QUERY_ATTEMPTS(
+            "max_query_attempts",
+            "3",
+            ofInteger(1, 10),
+            "Whole-query attempts. 1 returns the first failure and turns hedging off."),
+    INSTANCES_PER_NODE(
+            "instances_per_node", "0", ofInteger(0, 1024), "Instances of each fragment on each node. 0 is automatic."),
     HEDGING("hedging", "on", BOOLEAN, "Starts a second attempt of a read query that a slow node holds up."),
-    NODE_OPENING_MICROS("node_opening_micros", "4000", ofInteger(0, 60_000_000), "The estimated scan time that one more worker must save to be added to a query."),
-    DISABLED_OPTIMIZER_RULES("disabled_optimizer_rules", "", SettingValues::checkRules, "Optional optimizer rules to skip: a list of names, or all."),
-    LOAD_LABEL("load_label", "", TEXT, "Labels writes. A transaction that repeats a table's label commits nothing and sends a notice."),
+    NODE_OPENING_MICROS(
+            "node_opening_micros",
+            "4000",
+            ofInteger(0, 60_000_000),
+            "The estimated scan time that one more worker must save to be added to a query."),
+    DISABLED_OPTIMIZER_RULES(
+            "disabled_optimizer_rules",
+            "",
+            SettingValues::checkRules,
+            "Optional optimizer rules to skip: a list of names, or all."),
+    LOAD_LABEL(
+            "load_label",
+            "",
+            TEXT,
+            "Labels writes. A transaction that repeats a table's label commits nothing and sends a notice."),
     STATEMENT_TIMEOUT("statement_timeout", "0", DURATION, "Cancels a statement that runs longer. 0 means no timeout."),
     LOCK_TIMEOUT("lock_timeout", "0", DURATION, "Has no effect, because statements take no locks."),
-    SEARCH_PATH("search_path", "\"$user\", public", SettingValues::checkSearchPath, "The schemas in which unqualified names are looked up."),
-    TIME_ZONE("TimeZone", "UTC", SettingValues::parseTimeZone, "The zone for reading and printing timestamps with time zone."),
+    SEARCH_PATH(
+            "search_path",
+            "\"$user\", public",
+            SettingValues::checkSearchPath,
+            "The schemas in which unqualified names are looked up."),
+    TIME_ZONE(
+            "TimeZone",
+            "UTC",
+            SettingValues::parseTimeZone,
+            "The zone for reading and printing timestamps with time zone."),
     APPLICATION_NAME("application_name", "", TEXT, "A name for the client."),
     ROLE("role", "none", TEXT, "The role whose privileges apply, which the session's user must be a member of."),
-    CLIENT_ENCODING("client_encoding", "UTF8", SettingValues::parseEncoding, "UTF8 or SQL_ASCII. Text is UTF-8 with both."),
-    CLIENT_MIN_MESSAGES("client_min_messages", "notice", ofChoice("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error"), "warning suppresses notices, and error suppresses warnings too."),
-    DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed", SettingValues::parseIsolationLevel, "The isolation level of new transactions."),
-    DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", BOOLEAN, "Whether new transactions are read-only."),
-    TRANSACTION_ISOLATION("transaction_isolation", "read committed", SettingValues::parseIsolationLevel, "The isolation level of the current transaction."),
+    CLIENT_ENCODING(
+            "client_encoding", "UTF8", SettingValues::parseEncoding, "UTF8 or SQL_ASCII. Text is UTF-8 with both."),
+    CLIENT_MIN_MESSAGES(
+            "client_min_messages",
+            "notice",
+            ofChoice(
+                    "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
+                    "error"),
+            "warning suppresses notices, and error suppresses warnings too."),
+    DEFAULT_TRANSACTION_ISOLATION(
+            "default_transaction_isolation",
+            "read committed",
+            SettingValues::parseIsolationLevel,
+            "The isolation level of new transactions."),
+    DEFAULT_TRANSACTION_READ_ONLY(
+            "default_transaction_read_only", "off", BOOLEAN, "Whether new transactions are read-only."),
+    TRANSACTION_ISOLATION(
+            "transaction_isolation",
+            "read committed",
+            SettingValues::parseIsolationLevel,
+            "The isolation level of the current transaction."),
     TRANSACTION_READ_ONLY("transaction_read_only", "off", BOOLEAN, "Whether the current transaction is read-only."),
-    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", ofInteger(1, 3), "Every supported value selects the shortest exact output of floating-point numbers."),
-    DATE_STYLE("DateStyle", "ISO, MDY", ofFixedValue("ISO, MDY", "(?:\\s*(?:iso|mdy|us)\\s*,?){1,2}"), "Accepts its default only."),
+    EXTRA_FLOAT_DIGITS(
+            "extra_float_digits",
+            "1",
+            ofInteger(1, 3),
+            "Every supported value selects the shortest exact output of floating-point numbers."),
+    DATE_STYLE(
+            "DateStyle",
+            "ISO, MDY",
+            ofFixedValue("ISO, MDY", "(?:\\s*(?:iso|mdy|us)\\s*,?){1,2}"),
+            "Accepts its default only."),
     INTERVAL_STYLE("IntervalStyle", "postgres", ofFixedValue("postgres", "postgres"), "Accepts its default only."),
     BYTEA_OUTPUT("bytea_output", "hex", ofFixedValue("hex", "hex"), "Accepts its default only."),
-    STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", ofFixedValue("on", "on|true|1"), "Accepts its default only."),
+    STANDARD_CONFORMING_STRINGS(
+            "standard_conforming_strings", "on", ofFixedValue("on", "on|true|1"), "Accepts its default only."),
     SESSION_AUTHORIZATION("session_authorization", "", READ_ONLY, "The session's user. Read-only."),
     IS_SUPERUSER("is_superuser", "off", READ_ONLY, "Whether the session's user was a superuser at login. Read-only."),
-    SERVER_VERSION("server_version", "15.0", READ_ONLY, "The PostgreSQL version whose behavior clients can expect. Read-only."),
+    SERVER_VERSION(
+            "server_version",
+            "15.0",
+            READ_ONLY,
+            "The PostgreSQL version whose behavior clients can expect. Read-only."),
     SERVER_VERSION_NUM("server_version_num", "150000", READ_ONLY, "server_version as an integer. Read-only."),
     SERVER_ENCODING("server_encoding", "UTF8", READ_ONLY, "Read-only."),
     LC_COLLATE("lc_collate", "C", READ_ONLY, "Text sorts by code point. Read-only."),
@@ -58,7 +125,8 @@ public enum Setting {
     DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "parquet", READ_ONLY, "Read-only.");
 
     private static final Map<String, Setting> SETTINGS_BY_NAME = Arrays.stream(values())
-            .collect(Collectors.toUnmodifiableMap(setting -> setting.sqlName.toLowerCase(Locale.ROOT), setting -> setting));
+            .collect(Collectors.toUnmodifiableMap(
+                    setting -> setting.sqlName.toLowerCase(Locale.ROOT), setting -> setting));
 
     private final String sqlName;
     private final String defaultValue;
@@ -78,7 +146,8 @@ public enum Setting {
 
     public static Setting getByName(String name) {
         return findByName(name)
-                .orElseThrow(() -> new NyalaException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\""));
+                .orElseThrow(() -> new NyalaException(
+                        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\""));
     }
 
     public String getSqlName() {

@@ -1,24 +1,24 @@
 package io.nyala.coordinator.setting;
 
-import java.util.ArrayList;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.TextFormat;
+import io.nyala.optimizer.OptionalRule;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import io.nyala.common.NyalaException;
-import io.nyala.optimizer.OptionalRule;
-import java.util.regex.Pattern;
 import java.util.Set;
-import io.nyala.common.SqlState;
-import io.nyala.function.TextFormat;
+
 /** Parsers of the settings whose values have a structure. */
 final class SettingValues {
     private SettingValues() {}
 
     /** Splits a comma-separated list of identifiers, folding the unquoted ones to lower case. */
     static List<String> splitIdentifiers(String name, String text) {
-        return SqlNames.splitNames(text, ',').orElseThrow(() -> SettingParser.createValueError(name, text, "The value must be a comma-separated list of names."));
+        return SqlNames.splitNames(text, ',')
+                .orElseThrow(() -> SettingParser.createValueError(
+                        name, text, "The value must be a comma-separated list of names."));
     }
 
     static String checkSearchPath(String name, String text) {
@@ -34,7 +34,10 @@ final class SettingValues {
                     .toList();
             if (matches.isEmpty()) {
                 throw SettingParser.createValueError(
-                        name, identifier, "Supported values: all, or any of " + Arrays.toString(OptionalRule.values()).toLowerCase(Locale.ROOT) + ".");
+                        name,
+                        identifier,
+                        "Supported values: all, or any of "
+                                + Arrays.toString(OptionalRule.values()).toLowerCase(Locale.ROOT) + ".");
             }
             rules.addAll(matches);
         }
@@ -70,6 +73,7 @@ final class SettingValues {
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "isolation level SERIALIZABLE is not supported")
                     .withHint("REPEATABLE READ gives a transaction one snapshot.");
         }
-        return SettingParser.ofChoice("read committed", "repeatable read", "read uncommitted").parseValue(name, text);
+        return SettingParser.ofChoice("read committed", "repeatable read", "read uncommitted")
+                .parseValue(name, text);
     }
 }

@@ -1,24 +1,25 @@
 package io.nyala.coordinator.statement;
 
 import io.nyala.analyzer.Analyzer;
-import io.nyala.coordinator.system.CatalogView;
-import io.nyala.parser.ast.AlterAction;
-import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
+import io.nyala.coordinator.session.Services;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
 import io.nyala.metadata.NewFile;
-import io.nyala.coordinator.client.Notice;
-import io.nyala.common.NyalaException;
-import io.nyala.parser.ast.QualifiedName;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Schema;
-import io.nyala.coordinator.session.Services;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.AlterAction;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+
 /** ALTER TABLE and ALTER VIEW. Each action sees the effect of the earlier ones. */
 record AlterRelationCommand(Statement.Alter alter) implements Command {
     @Override
@@ -36,7 +37,13 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
         }
         catalog.checkOwner(relation);
         for (AlterAction action : alter.actions()) {
-            applyAction(context, context.getScope().getSnapshot().findRelation(relation.getId()).orElseThrow(), action);
+            applyAction(
+                    context,
+                    context.getScope()
+                            .getSnapshot()
+                            .findRelation(relation.getId())
+                            .orElseThrow(),
+                    action);
         }
         return CommandResult.ofTag(tag);
     }
@@ -45,23 +52,43 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
         CatalogView catalog = context.getScope().catalog();
         int id = relation.getId();
         switch (action) {
-            case AlterAction.Rename rename -> context.addChange(new Change.RenameRelation(id, relation.getSchemaId(), rename.newName()));
+            case AlterAction.Rename rename ->
+                context.addChange(new Change.RenameRelation(id, relation.getSchemaId(), rename.newName()));
             case AlterAction.SetSchema move -> {
-                Schema schema = catalog.getCreationSchema(new QualifiedName(List.of(move.schemaName(), relation.getName()), 0));
+                Schema schema =
+                        catalog.getCreationSchema(new QualifiedName(List.of(move.schemaName(), relation.getName()), 0));
                 context.addChange(new Change.RenameRelation(id, schema.id(), relation.getName()));
             }
-            case AlterAction.SetOwner owner -> context.addChange(new Change.SetOwner(id, catalog.getAssumableRole(owner.roleName()).id()));
+            case AlterAction.SetOwner owner ->
+                context.addChange(new Change.SetOwner(
+                        id, catalog.getAssumableRole(owner.roleName()).id()));
             case AlterAction.AddColumn add -> addColumn(context, CatalogView.toTable(relation), add);
-            case AlterAction.DropColumn drop -> CatalogView.toTable(relation).findColumn(drop.name()).ifPresentOrElse(
-                    column -> context.addChange(new Change.DropColumn(id, column.id(), drop.isCascade())),
-                    () -> Definitions.skipOrThrow(context, drop.ifExists(), Definitions.createUndefinedColumnError(relation, drop.name())));
-            case AlterAction.RenameColumn rename -> context.addChange(new Change.RenameColumn(id, getColumnId(relation, rename.name()), rename.newName()));
-            case AlterAction.SetColumnType set -> context.addChange(new Change.AlterColumnType(id, getColumnId(relation, set.name()), Analyzer.resolveType(set.type())));
-            case AlterAction.SetNotNull set when set.isNotNull() -> throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "SET NOT NULL is not supported");
-            case AlterAction.SetNotNull set -> context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
-            case AlterAction.DropPartition drop -> PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
+            case AlterAction.DropColumn drop ->
+                CatalogView.toTable(relation)
+                        .findColumn(drop.name())
+                        .ifPresentOrElse(
+                                column -> context.addChange(new Change.DropColumn(id, column.id(), drop.isCascade())),
+                                () -> Definitions.skipOrThrow(
+                                        context,
+                                        drop.ifExists(),
+                                        Definitions.createUndefinedColumnError(relation, drop.name())));
+            case AlterAction.RenameColumn rename ->
+                context.addChange(new Change.RenameColumn(id, getColumnId(relation, rename.name()), rename.newName()));
+            case AlterAction.SetColumnType set ->
+                context.addChange(new Change.AlterColumnType(
+                        id, getColumnId(relation, set.name()), Analyzer.resolveType(set.type())));
+            case AlterAction.SetNotNull set
+            when set.isNotNull() ->
+                throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "SET NOT NULL is not supported");
+            case AlterAction.SetNotNull set ->
+                context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
+            case AlterAction.DropPartition drop ->
+                PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
             case AlterAction.ImportFiles files -> importFiles(context, CatalogView.toTable(relation), files.path());
-            case AlterAction.Compact _ -> throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COMPACT is not supported: small files are merged in the background");
+            case AlterAction.Compact _ ->
+                throw new NyalaException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "COMPACT is not supported: small files are merged in the background");
         }
     }
 
@@ -72,10 +99,12 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
     private static void addColumn(StatementContext context, TableMetadata table, AlterAction.AddColumn add) {
         Column column = Definitions.createColumn(table.getNextColumnId(), add.column());
         if (table.findColumn(column.name()).isPresent()) {
-            String message = "column \"%s\" of relation \"%s\" already exists".formatted(column.name(), table.getName());
+            String message =
+                    "column \"%s\" of relation \"%s\" already exists".formatted(column.name(), table.getName());
             Definitions.skipOrThrow(context, add.ifNotExists(), new NyalaException(SqlState.DUPLICATE_COLUMN, message));
         } else {
-            context.addChange(new Change.AddColumn(table.getId(), column.id(), column.name(), column.type(), column.notNull()));
+            context.addChange(
+                    new Change.AddColumn(table.getId(), column.id(), column.name(), column.type(), column.notNull()));
         }
     }
 
@@ -89,6 +118,8 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
         context.getTransaction().labelWrite(table);
         context.addChange(files);
         long rowCount = files.files().stream().mapToLong(NewFile::rowCount).sum();
-        context.getSession().sendNotice(Notice.ofInformation("imported %d files with %d rows".formatted(files.files().size(), rowCount)));
+        context.getSession()
+                .sendNotice(Notice.ofInformation(
+                        "imported %d files with %d rows".formatted(files.files().size(), rowCount)));
     }
 }

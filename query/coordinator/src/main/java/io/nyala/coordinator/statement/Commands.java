@@ -21,7 +21,8 @@ public final class Commands {
             case Statement.CreateIndex create -> new CreateIndexCommand(create);
             case Statement.Drop drop -> new DropCommand(drop);
             case Statement.Truncate truncate -> new TruncateCommand(truncate);
-            case Statement.Alter alter when alter.kind() == Statement.ObjectKind.SCHEMA -> new AlterSchemaCommand(alter);
+            case Statement.Alter alter
+            when alter.kind() == Statement.ObjectKind.SCHEMA -> new AlterSchemaCommand(alter);
             case Statement.Alter alter -> new AlterRelationCommand(alter);
             case Statement.Maintenance maintenance -> new MaintenanceCommand(maintenance);
             case Statement.CallProcedure call -> new CallCommand(call);
@@ -38,18 +39,25 @@ public final class Commands {
             case Statement.ShowCreate show -> new ShowCreateCommand(show);
             case Statement.Describe describe -> new DescribeCommand(describe);
             case Statement.Begin begin -> context -> TransactionStatements.beginBlock(begin, context);
-            case Statement.Commit commit -> context -> TransactionStatements.finishBlock(true, commit.isChained(), context);
-            case Statement.Rollback rollback -> context -> TransactionStatements.finishBlock(false, rollback.isChained(), context);
+            case Statement.Commit commit ->
+                context -> TransactionStatements.finishBlock(true, commit.isChained(), context);
+            case Statement.Rollback rollback ->
+                context -> TransactionStatements.finishBlock(false, rollback.isChained(), context);
             case Statement.SetTransaction set -> context -> TransactionStatements.setTransaction(set, context);
-            case Statement.Savepoint savepoint -> context -> TransactionStatements.addSavepoint(savepoint.name(), context);
-            case Statement.ReleaseSavepoint release -> context -> TransactionStatements.releaseSavepoint(release.name(), context);
-            case Statement.RollbackToSavepoint rollback -> context -> TransactionStatements.rollbackToSavepoint(rollback.name(), context);
+            case Statement.Savepoint savepoint ->
+                context -> TransactionStatements.addSavepoint(savepoint.name(), context);
+            case Statement.ReleaseSavepoint release ->
+                context -> TransactionStatements.releaseSavepoint(release.name(), context);
+            case Statement.RollbackToSavepoint rollback ->
+                context -> TransactionStatements.rollbackToSavepoint(rollback.name(), context);
             case Statement.DeclareCursor declare -> new DeclareCursorCommand(declare);
             case Statement.Fetch fetch -> new FetchCommand(fetch);
             case Statement.Execute execute -> new ExecuteCommand(execute);
             case Statement.CloseCursor close -> context -> SessionStatements.closeCursor(close, context.getSession());
-            case Statement.Prepare prepare -> context -> SessionStatements.prepareStatement(prepare, context.getSession());
-            case Statement.Deallocate deallocate -> context -> SessionStatements.deallocateStatement(deallocate, context.getSession());
+            case Statement.Prepare prepare ->
+                context -> SessionStatements.prepareStatement(prepare, context.getSession());
+            case Statement.Deallocate deallocate ->
+                context -> SessionStatements.deallocateStatement(deallocate, context.getSession());
             case Statement.Discard discard -> context -> SessionStatements.discardState(discard, context.getSession());
         };
     }

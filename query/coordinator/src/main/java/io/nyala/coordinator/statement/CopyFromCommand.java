@@ -1,25 +1,26 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.metadata.Column;
-import io.nyala.coordinator.session.Command;
-import io.nyala.coordinator.session.CommandResult;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.copy.CopyOptions;
 import io.nyala.coordinator.copy.CopyReader;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.session.TableWriter;
+import io.nyala.execution.write.WriteResult;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.Privilege;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.Statement;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.nyala.common.NyalaException;
-import io.nyala.metadata.Privilege;
-import io.nyala.coordinator.session.Scope;
 import java.util.Set;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.coordinator.session.TableWriter;
-import java.io.UncheckedIOException;
-import io.nyala.execution.write.WriteResult;
+
 /** COPY FROM STDIN. The input streams into the write, so it cannot be retried. */
 record CopyFromCommand(Statement.CopyFrom copy) implements Command {
     /** The planner's estimate for an input whose size is unknown. */
@@ -32,12 +33,16 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
         TableMetadata table = scope.catalog().getTable(copy.table());
         scope.catalog().checkPrivilege(table, Privilege.INSERT);
         List<Column> columns = getInputColumns(table);
-        CopyOptions options = CopyOptions.parseOptions(copy.options(), true, columns.stream().map(Column::name).toList());
+        CopyOptions options = CopyOptions.parseOptions(
+                copy.options(), true, columns.stream().map(Column::name).toList());
         TableWriter writer = new TableWriter(context, table);
         WriteResult result;
         try (InputStream input = context.getSession().getChannel().beginCopyInput(options.isBinary(), columns.size())) {
             CopyReader reader = new CopyReader(input, options, table, columns, scope.evaluationContext());
-            result = writer.runWrite(writer.planWrite(scope, () -> reader, ESTIMATED_ROW_COUNT), context.getRunOptions(false, false)).files();
+            result = writer.runWrite(
+                            writer.planWrite(scope, () -> reader, ESTIMATED_ROW_COUNT),
+                            context.getRunOptions(false, false))
+                    .files();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

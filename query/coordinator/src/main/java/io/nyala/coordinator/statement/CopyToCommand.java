@@ -1,16 +1,17 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.vector.Batch;
-import io.nyala.coordinator.session.Command;
-import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.copy.CopyOptions;
 import io.nyala.coordinator.copy.CopyWriter;
-import java.util.List;
-import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.Session;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.parser.ast.Statement;
+import io.nyala.vector.Batch;
+import java.util.List;
+
 /** COPY TO STDOUT. */
 record CopyToCommand(Statement.CopyTo copy) implements Command {
     @Override
@@ -22,10 +23,15 @@ record CopyToCommand(Statement.CopyTo copy) implements Command {
     public CommandResult execute(StatementContext context) {
         SelectCommand select = new SelectCommand(copy.query());
         List<ResultColumn> columns = select.describeColumns(context).orElseThrow();
-        CopyOptions options = CopyOptions.parseOptions(copy.options(), false, columns.stream().map(ResultColumn::name).toList());
+        CopyOptions options = CopyOptions.parseOptions(
+                copy.options(), false, columns.stream().map(ResultColumn::name).toList());
         Session session = context.getSession();
         try (RowSource rows = select.execute(context).rows()) {
-            CopyWriter writer = new CopyWriter(session.getChannel(), options, columns, select.getPlan(context).scope().evaluationContext());
+            CopyWriter writer = new CopyWriter(
+                    session.getChannel(),
+                    options,
+                    columns,
+                    select.getPlan(context).scope().evaluationContext());
             writer.beginOutput();
             for (Batch batch : rows.readRows(Long.MAX_VALUE)) {
                 session.getCancellation().checkNotCancelled();

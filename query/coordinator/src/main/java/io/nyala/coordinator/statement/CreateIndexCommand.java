@@ -1,14 +1,15 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.CatalogView;
-import io.nyala.coordinator.session.Command;
-import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.client.Notice;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.Statement;
+
 /** CREATE INDEX, which pandas sends by default. An index that is not unique changes no result, so none is built. */
 record CreateIndexCommand(Statement.CreateIndex create) implements Command {
     @Override
@@ -21,7 +22,8 @@ record CreateIndexCommand(Statement.CreateIndex create) implements Command {
         TableMetadata table = catalog.getTable(create.table());
         catalog.checkOwner(table);
         create.columnNames().forEach(name -> Definitions.getColumn(table, name));
-        context.getSession().sendNotice(Notice.ofInformation("no index was created: scans use partitions and file statistics"));
+        context.getSession()
+                .sendNotice(Notice.ofInformation("no index was created: scans use partitions and file statistics"));
         return CommandResult.ofTag("CREATE INDEX");
     }
 }

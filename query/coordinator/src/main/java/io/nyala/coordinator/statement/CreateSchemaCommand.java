@@ -1,15 +1,16 @@
 package io.nyala.coordinator.statement;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.system.SystemSchema;
 import io.nyala.metadata.Change;
-import io.nyala.coordinator.session.Command;
-import io.nyala.coordinator.session.CommandResult;
-import io.nyala.common.NyalaException;
 import io.nyala.metadata.Role;
-import io.nyala.common.SqlState;
 import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
+
 /** CREATE SCHEMA. */
 record CreateSchemaCommand(Statement.CreateSchema create) implements Command {
     @Override
@@ -19,7 +20,10 @@ record CreateSchemaCommand(Statement.CreateSchema create) implements Command {
         catalog.checkSuperuser("create schemas");
         checkSchemaName(create.name());
         if (catalog.getSnapshot().findSchema(create.name()).isPresent()) {
-            Definitions.skipOrThrow(context, create.ifNotExists(), new NyalaException(SqlState.DUPLICATE_SCHEMA, "schema \"" + create.name() + "\" already exists"));
+            Definitions.skipOrThrow(
+                    context,
+                    create.ifNotExists(),
+                    new NyalaException(SqlState.DUPLICATE_SCHEMA, "schema \"" + create.name() + "\" already exists"));
         } else {
             Role owner = create.owner() == null ? catalog.getRole() : catalog.getRole(create.owner());
             context.addChange(new Change.CreateSchema(context.allocateObjectId(), create.name(), owner.id()));
@@ -29,7 +33,8 @@ record CreateSchemaCommand(Statement.CreateSchema create) implements Command {
 
     static void checkSchemaName(String name) {
         if (name.startsWith("pg_") || SystemSchema.findByName(name).isPresent()) {
-            throw new NyalaException(SqlState.RESERVED_NAME, "schema name \"" + name + "\" is reserved for system schemas");
+            throw new NyalaException(
+                    SqlState.RESERVED_NAME, "schema name \"" + name + "\" is reserved for system schemas");
         }
     }
 }

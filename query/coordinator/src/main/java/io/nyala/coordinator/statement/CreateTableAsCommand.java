@@ -1,16 +1,17 @@
 package io.nyala.coordinator.statement;
 
 import io.nyala.analyzer.AnalyzedQuery;
-import io.nyala.metadata.Column;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
 import io.nyala.coordinator.session.Scope;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.metadata.TableMetadata;
 import io.nyala.coordinator.session.TableWriter;
 import io.nyala.execution.write.WriteResult;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+
 /** CREATE TABLE AS and SELECT INTO. The table and its files are one commit. */
 record CreateTableAsCommand(Statement.CreateTableAs create) implements Command {
     @Override
@@ -33,9 +34,17 @@ record CreateTableAsCommand(Statement.CreateTableAs create) implements Command {
             return CommandResult.ofTag("CREATE TABLE AS");
         }
         // The write needs the new table, and the source's column ids and catalog functions from before it existed.
-        Scope scope = new Scope(sourceScope.committedSnapshot(), context.getScope().catalog(), sourceScope.evaluationContext(), sourceScope.columnAllocator(), sourceScope.analyzer());
+        Scope scope = new Scope(
+                sourceScope.committedSnapshot(),
+                context.getScope().catalog(),
+                sourceScope.evaluationContext(),
+                sourceScope.columnAllocator(),
+                sourceScope.analyzer());
         TableWriter writer = new TableWriter(context, table);
-        WriteResult result = writer.runWrite(writer.planWrite(scope, source.root(), source.getResultColumns()), context.getRunOptions(true, false)).files();
+        WriteResult result = writer.runWrite(
+                        writer.planWrite(scope, source.root(), source.getResultColumns()),
+                        context.getRunOptions(true, false))
+                .files();
         writer.appendFiles(result);
         return CommandResult.ofTag("SELECT " + result.getRowCount());
     }

@@ -1,12 +1,13 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.metadata.Column;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.Column;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** CREATE TABLE with a column list. */
 record CreateTableCommand(Statement.CreateTable create) implements Command {
     @Override
@@ -14,7 +15,8 @@ record CreateTableCommand(Statement.CreateTable create) implements Command {
         context.checkWritable("CREATE TABLE");
         if (!Definitions.skipExisting(context, create.name(), create.ifNotExists())) {
             List<Column> columns = IntStream.range(0, create.columns().size())
-                    .mapToObj(index -> Definitions.createColumn(index + 1, create.columns().get(index)))
+                    .mapToObj(index ->
+                            Definitions.createColumn(index + 1, create.columns().get(index)))
                     .toList();
             Definitions.createTable(context, create.name(), columns, create.partitionColumns());
         }

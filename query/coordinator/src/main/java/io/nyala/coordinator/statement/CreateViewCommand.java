@@ -1,27 +1,29 @@
 package io.nyala.coordinator.statement;
 
 import io.nyala.analyzer.AnalyzedQuery;
-import io.nyala.coordinator.system.CatalogView;
 import io.nyala.analyzer.Parameters;
-import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
-import io.nyala.common.NyalaException;
+import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Schema;
-import io.nyala.coordinator.session.Scope;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.ViewDefinition;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+
 /** CREATE [OR REPLACE] VIEW. */
 record CreateViewCommand(Statement.CreateView create) implements Command {
     @Override
     public CommandResult execute(StatementContext context) {
         context.checkWritable("CREATE VIEW");
-        if (context.getParameters() instanceof Parameters.Bound bound && !bound.values().isEmpty()) {
+        if (context.getParameters() instanceof Parameters.Bound bound
+                && !bound.values().isEmpty()) {
             throw new NyalaException(SqlState.UNDEFINED_PARAMETER, "the query of a view cannot have parameters");
         }
         Scope scope = context.getScope();
@@ -30,15 +32,29 @@ record CreateViewCommand(Statement.CreateView create) implements Command {
         AnalyzedQuery query = scope.analyzer().analyzeQuery(create.query());
         List<ViewDefinition.Dependency> dependencies = query.directRelationIds().stream()
                 .flatMap(id -> scope.getSnapshot().findRelation(id.intValue()).stream())
-                .map(relation -> new ViewDefinition.Dependency(relation.getId(), relation.getColumns().stream().map(Column::id).toList()))
+                .map(relation -> new ViewDefinition.Dependency(
+                        relation.getId(),
+                        relation.getColumns().stream().map(Column::id).toList()))
                 .toList();
-        ViewDefinition definition = new ViewDefinition(create.queryText(), Definitions.deriveColumns(query, create.columnNames()), catalog.getSearchPath(), dependencies);
-        Relation existing = scope.getSnapshot().findRelation(schema.id(), create.name().getName()).orElse(null);
+        ViewDefinition definition = new ViewDefinition(
+                create.queryText(),
+                Definitions.deriveColumns(query, create.columnNames()),
+                catalog.getSearchPath(),
+                dependencies);
+        Relation existing = scope.getSnapshot()
+                .findRelation(schema.id(), create.name().getName())
+                .orElse(null);
         if (existing != null && create.isReplace()) {
             checkReplacement(catalog, existing, definition);
-            context.addChange(new Change.CreateView(existing.getId(), schema.id(), existing.getName(), existing.getOwnerId(), definition));
+            context.addChange(new Change.CreateView(
+                    existing.getId(), schema.id(), existing.getName(), existing.getOwnerId(), definition));
         } else {
-            context.addChange(new Change.CreateView(context.allocateObjectId(), schema.id(), create.name().getName(), catalog.getRole().id(), definition));
+            context.addChange(new Change.CreateView(
+                    context.allocateObjectId(),
+                    schema.id(),
+                    create.name().getName(),
+                    catalog.getRole().id(),
+                    definition));
         }
         return CommandResult.ofTag("CREATE VIEW");
     }
@@ -48,9 +64,15 @@ record CreateViewCommand(Statement.CreateView create) implements Command {
         CatalogView.checkKind(existing, Statement.ObjectKind.VIEW);
         catalog.checkOwner(existing);
         for (Column column : existing.getColumns()) {
-            Column replacement = column.id() <= definition.columns().size() ? definition.columns().get(column.id() - 1) : null;
-            if (replacement == null || !replacement.name().equals(column.name()) || replacement.type().getOid() != column.type().getOid()) {
-                throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop, rename or change the type of view column \"" + column.name() + "\"")
+            Column replacement = column.id() <= definition.columns().size()
+                    ? definition.columns().get(column.id() - 1)
+                    : null;
+            if (replacement == null
+                    || !replacement.name().equals(column.name())
+                    || replacement.type().getOid() != column.type().getOid()) {
+                throw new NyalaException(
+                                SqlState.INVALID_TABLE_DEFINITION,
+                                "cannot drop, rename or change the type of view column \"" + column.name() + "\"")
                         .withHint("Drop the view and create it again.");
             }
         }

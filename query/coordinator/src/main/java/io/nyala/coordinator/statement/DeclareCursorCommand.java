@@ -1,16 +1,17 @@
 package io.nyala.coordinator.statement;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ResultFormats;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
-import io.nyala.common.NyalaException;
-import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.coordinator.session.PreparedStatement;
-import io.nyala.coordinator.client.ResultFormats;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementPortal;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+
 /** DECLARE. The query runs at once into a spool, so a cursor holds nothing on other workers. */
 record DeclareCursorCommand(Statement.DeclareCursor declare) implements Command {
     @Override
@@ -27,7 +28,11 @@ record DeclareCursorCommand(Statement.DeclareCursor declare) implements Command 
             TransactionStatements.getBlock(context, "DECLARE CURSOR");
         }
         ParsedStatement query = new ParsedStatement(new Statement.Select(declare.query()), context.getText(), 0);
-        StatementPortal cursor = new StatementPortal(context.getSession(), new PreparedStatement(query, List.of()), context.getParameters(), ResultFormats.TEXT);
+        StatementPortal cursor = new StatementPortal(
+                context.getSession(),
+                new PreparedStatement(query, List.of()),
+                context.getParameters(),
+                ResultFormats.TEXT);
         context.getSession().getPortals().addPortal(declare.name(), cursor, declare.isHoldable());
         cursor.getResult();
         return CommandResult.ofTag("DECLARE CURSOR");

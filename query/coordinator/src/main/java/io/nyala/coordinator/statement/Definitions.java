@@ -2,32 +2,42 @@ package io.nyala.coordinator.statement;
 
 import io.nyala.analyzer.AnalyzedQuery;
 import io.nyala.analyzer.Analyzer;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
-import java.util.ArrayList;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Statement;
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import io.nyala.coordinator.client.Notice;
-import io.nyala.common.NyalaException;
-import io.nyala.parser.ast.QualifiedName;
-import io.nyala.metadata.Relation;
 import java.util.Set;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.vector.TypeKind;
+
 /** The steps that the statements which create relations share. */
 final class Definitions {
-    private static final Set<TypeKind> UNSTORABLE_KINDS =
-            EnumSet.of(TypeKind.RECORD, TypeKind.UNKNOWN, TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC);
+    private static final Set<TypeKind> UNSTORABLE_KINDS = EnumSet.of(
+            TypeKind.RECORD,
+            TypeKind.UNKNOWN,
+            TypeKind.REGCLASS,
+            TypeKind.REGTYPE,
+            TypeKind.REGNAMESPACE,
+            TypeKind.REGPROC);
 
     private Definitions() {}
 
     static Column createColumn(int columnId, Statement.ColumnDefinition definition) {
-        return new Column(columnId, definition.name(), checkStorable(definition.name(), Analyzer.resolveType(definition.type())), definition.isNotNull());
+        return new Column(
+                columnId,
+                definition.name(),
+                checkStorable(definition.name(), Analyzer.resolveType(definition.type())),
+                definition.isNotNull());
     }
 
     /** Returns the result columns of query, of which the first ones are renamed to columnNames. */
@@ -38,14 +48,20 @@ final class Definitions {
         List<Column> columns = new ArrayList<>();
         for (AnalyzedQuery.ResultColumn column : query.columns()) {
             int index = columns.size();
-            columns.add(new Column(index + 1, index < columnNames.size() ? columnNames.get(index) : column.name(), column.column().type(), false));
+            columns.add(new Column(
+                    index + 1,
+                    index < columnNames.size() ? columnNames.get(index) : column.name(),
+                    column.column().type(),
+                    false));
         }
         return columns;
     }
 
     static DataType checkStorable(String columnName, DataType type) {
         if (UNSTORABLE_KINDS.contains((type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind())) {
-            throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "column \"%s\" has type %s, which cannot be stored".formatted(columnName, type));
+            throw new NyalaException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "column \"%s\" has type %s, which cannot be stored".formatted(columnName, type));
         }
         return type;
     }
@@ -53,10 +69,15 @@ final class Definitions {
     /** Returns whether name is taken and ifNotExists allows that. Throws if it is taken otherwise. */
     static boolean skipExisting(StatementContext context, QualifiedName name, boolean ifNotExists) {
         CatalogView catalog = context.getScope().catalog();
-        if (catalog.getSnapshot().findRelation(catalog.getCreationSchema(name).id(), name.getName()).isEmpty()) {
+        if (catalog.getSnapshot()
+                .findRelation(catalog.getCreationSchema(name).id(), name.getName())
+                .isEmpty()) {
             return false;
         }
-        return skipOrThrow(context, ifNotExists, new NyalaException(SqlState.DUPLICATE_TABLE, "relation \"" + name.getName() + "\" already exists"));
+        return skipOrThrow(
+                context,
+                ifNotExists,
+                new NyalaException(SqlState.DUPLICATE_TABLE, "relation \"" + name.getName() + "\" already exists"));
     }
 
     /** Sends error as a notice and returns true if IF EXISTS or IF NOT EXISTS was given, and otherwise throws it. */
@@ -69,17 +90,26 @@ final class Definitions {
     }
 
     /** Adds a table to the transaction and returns it. */
-    static TableMetadata createTable(StatementContext context, QualifiedName name, List<Column> columns, List<String> partitionColumnNames) {
+    static TableMetadata createTable(
+            StatementContext context, QualifiedName name, List<Column> columns, List<String> partitionColumnNames) {
         CatalogView catalog = context.getScope().catalog();
         List<Integer> partitionColumnIds = partitionColumnNames.stream()
                 .map(columnName -> columns.stream()
                         .filter(column -> column.name().equals(columnName))
                         .findFirst()
-                        .orElseThrow(() -> new NyalaException(SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" named in partition key does not exist"))
+                        .orElseThrow(() -> new NyalaException(
+                                SqlState.UNDEFINED_COLUMN,
+                                "column \"" + columnName + "\" named in partition key does not exist"))
                         .id())
                 .toList();
         int tableId = context.allocateObjectId();
-        context.addChange(new Change.CreateTable(tableId, catalog.getCreationSchema(name).id(), name.getName(), catalog.getRole().id(), columns, partitionColumnIds));
+        context.addChange(new Change.CreateTable(
+                tableId,
+                catalog.getCreationSchema(name).id(),
+                name.getName(),
+                catalog.getRole().id(),
+                columns,
+                partitionColumnIds));
         return context.getScope().getSnapshot().findTable(tableId).orElseThrow();
     }
 
@@ -88,6 +118,8 @@ final class Definitions {
     }
 
     static NyalaException createUndefinedColumnError(Relation relation, String columnName) {
-        return new NyalaException(SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, relation.getName()));
+        return new NyalaException(
+                SqlState.UNDEFINED_COLUMN,
+                "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, relation.getName()));
     }
 }

@@ -1,15 +1,16 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.CatalogRelation;
-import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogRelation;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.parser.ast.Statement;
 import io.nyala.vector.DataType;
 import java.util.List;
 import java.util.Optional;
-import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
+
 /** DESCRIBE of a table, a view or a system table. */
 record DescribeCommand(Statement.Describe describe) implements Command {
     private static final List<ResultColumn> COLUMNS = List.of(
@@ -26,9 +27,17 @@ record DescribeCommand(Statement.Describe describe) implements Command {
     @Override
     public CommandResult execute(StatementContext context) {
         CatalogView catalog = context.getScope().catalog();
-        CatalogRelation relation = catalog.findAnyRelation(describe.name()).orElseThrow(() -> CatalogView.createUndefinedRelationError(describe.name()));
-        return CommandResult.ofRows("DESCRIBE", COLUMNS, relation.columns().stream()
-                .map(column -> List.of(column.name(), column.type().toString(), !column.notNull(), relation.getPartitionKey().contains(column)))
-                .toList());
+        CatalogRelation relation = catalog.findAnyRelation(describe.name())
+                .orElseThrow(() -> CatalogView.createUndefinedRelationError(describe.name()));
+        return CommandResult.ofRows(
+                "DESCRIBE",
+                COLUMNS,
+                relation.columns().stream()
+                        .map(column -> List.of(
+                                column.name(),
+                                column.type().toString(),
+                                !column.notNull(),
+                                relation.getPartitionKey().contains(column)))
+                        .toList());
     }
 }

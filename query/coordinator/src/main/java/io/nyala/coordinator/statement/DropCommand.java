@@ -1,20 +1,21 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.CatalogView;
-import java.util.ArrayList;
-import io.nyala.metadata.Change;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
-import java.util.Locale;
-import io.nyala.common.NyalaException;
-import io.nyala.parser.ast.QualifiedName;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Role;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.ViewMetadata;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
 /** DROP TABLE, VIEW, SCHEMA, INDEX and ROLE. */
 record DropCommand(Statement.Drop drop) implements Command {
     @Override
@@ -25,7 +26,9 @@ record DropCommand(Statement.Drop drop) implements Command {
         List<Relation> relations = new ArrayList<>();
         for (QualifiedName name : drop.names()) {
             switch (drop.kind()) {
-                case TABLE, VIEW -> catalog.findRelation(name).ifPresentOrElse(relations::add, () -> skipAbsent(context, name, SqlState.UNDEFINED_TABLE));
+                case TABLE, VIEW ->
+                    catalog.findRelation(name)
+                            .ifPresentOrElse(relations::add, () -> skipAbsent(context, name, SqlState.UNDEFINED_TABLE));
                 case SCHEMA -> dropSchema(context, name);
                 case ROLE -> dropRole(context, name);
                 case INDEX -> skipAbsent(context, name, SqlState.UNDEFINED_OBJECT);
@@ -33,7 +36,10 @@ record DropCommand(Statement.Drop drop) implements Command {
         }
         for (Relation relation : relations) {
             CatalogView.checkKind(relation, drop.kind());
-            if (!catalog.hasRole(catalog.getSnapshot().findSchema(relation.getSchemaId()).orElseThrow().ownerId())) {
+            if (!catalog.hasRole(catalog.getSnapshot()
+                    .findSchema(relation.getSchemaId())
+                    .orElseThrow()
+                    .ownerId())) {
                 catalog.checkOwner(relation);
             }
         }
@@ -47,7 +53,9 @@ record DropCommand(Statement.Drop drop) implements Command {
             return;
         }
         for (Relation other : listedRelations) {
-            if (other instanceof ViewMetadata view && view.getDefinition().dependencies().stream().anyMatch(dependency -> dependency.relationId() == relation.getId())) {
+            if (other instanceof ViewMetadata view
+                    && view.getDefinition().dependencies().stream()
+                            .anyMatch(dependency -> dependency.relationId() == relation.getId())) {
                 dropRelation(context, view, listedRelations);
             }
         }
@@ -56,12 +64,13 @@ record DropCommand(Statement.Drop drop) implements Command {
 
     private void dropSchema(StatementContext context, QualifiedName name) {
         CatalogView catalog = context.getScope().catalog();
-        catalog.findSchema(name.toString()).ifPresentOrElse(
-                schema -> {
-                    catalog.checkOwner(schema);
-                    context.addChange(new Change.DropSchema(schema.id(), drop.isCascade()));
-                },
-                () -> skipAbsent(context, name, SqlState.INVALID_SCHEMA_NAME));
+        catalog.findSchema(name.toString())
+                .ifPresentOrElse(
+                        schema -> {
+                            catalog.checkOwner(schema);
+                            context.addChange(new Change.DropSchema(schema.id(), drop.isCascade()));
+                        },
+                        () -> skipAbsent(context, name, SqlState.INVALID_SCHEMA_NAME));
     }
 
     private void dropRole(StatementContext context, QualifiedName name) {
@@ -70,7 +79,8 @@ record DropCommand(Statement.Drop drop) implements Command {
         Role role = catalog.getSnapshot().findRole(name.toString()).orElse(null);
         if (role == null) {
             skipAbsent(context, name, SqlState.UNDEFINED_OBJECT);
-        } else if (role.id() == catalog.getRole().id() || role.id() == catalog.getSessionRole().id()) {
+        } else if (role.id() == catalog.getRole().id()
+                || role.id() == catalog.getSessionRole().id()) {
             throw new NyalaException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
         } else {
             context.addChange(new Change.DropRole(role.id()));

@@ -1,24 +1,25 @@
 package io.nyala.coordinator.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.analyzer.Parameters;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.vector.DataType;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
-import java.util.Optional;
-import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.coordinator.session.PreparedStatement;
-import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Scope;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.coordinator.client.StatementDescription;
-import static java.util.Objects.requireNonNull;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Statement;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** EXECUTE of a prepared statement. */
 final class ExecuteCommand implements Command {
@@ -40,10 +41,14 @@ final class ExecuteCommand implements Command {
         }
         ParsedStatement parsed = prepared.getParsedStatement();
         if (parsed == null || parsed.statement() instanceof Statement.Execute) {
-            throw new NyalaException(SqlState.WRONG_OBJECT_TYPE, "prepared statement \"" + execute.name() + "\" cannot be run by EXECUTE");
+            throw new NyalaException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "prepared statement \"" + execute.name() + "\" cannot be run by EXECUTE");
         }
-        List<Literal> values = context.planWithoutFlush(scope -> evaluateArguments(scope, description.parameterTypes()));
-        bound = new Bound(Commands.createCommand(parsed.statement()), context.withParameters(new Parameters.Bound(values)));
+        List<Literal> values =
+                context.planWithoutFlush(scope -> evaluateArguments(scope, description.parameterTypes()));
+        bound = new Bound(
+                Commands.createCommand(parsed.statement()), context.withParameters(new Parameters.Bound(values)));
         Optional<List<ResultColumn>> columns = bound.command().describeColumns(bound.context());
         columns.ifPresent(prepared::checkColumns);
         return columns;
@@ -58,8 +63,15 @@ final class ExecuteCommand implements Command {
         if (types.size() != execute.arguments().size()) {
             throw new NyalaException(
                     SqlState.SYNTAX_ERROR,
-                    "wrong number of parameters for prepared statement \"%s\": expected %d but got %d".formatted(execute.name(), types.size(), execute.arguments().size()));
+                    "wrong number of parameters for prepared statement \"%s\": expected %d but got %d"
+                            .formatted(
+                                    execute.name(),
+                                    types.size(),
+                                    execute.arguments().size()));
         }
-        return IntStream.range(0, types.size()).mapToObj(index -> scope.analyzer().evaluateConstant(execute.arguments().get(index), types.get(index))).toList();
+        return IntStream.range(0, types.size())
+                .mapToObj(index ->
+                        scope.analyzer().evaluateConstant(execute.arguments().get(index), types.get(index)))
+                .toList();
     }
 }

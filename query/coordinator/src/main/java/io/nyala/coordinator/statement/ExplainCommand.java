@@ -1,20 +1,21 @@
 package io.nyala.coordinator.statement;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.AttemptProfile;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.proto.QueryInfo;
-import java.util.ArrayList;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.vector.DataType;
-import java.util.List;
-import io.nyala.common.NyalaException;
-import java.util.Optional;
-import io.nyala.plan.PlanPrinter;
-import io.nyala.optimizer.PlannedQuery;
-import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.parser.ast.Statement;
+import io.nyala.plan.PlanPrinter;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
 /** EXPLAIN, and EXPLAIN ANALYZE, which runs the statement with all its effects. */
 final class ExplainCommand implements Command {
     private static final List<ResultColumn> COLUMNS = List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
@@ -44,23 +45,27 @@ final class ExplainCommand implements Command {
     @Override
     public CommandResult execute(StatementContext context) {
         PlannedQuery query = explained.getPlan(context).query();
-        List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(query.plan(), isAnalyze ? explained.runProfiled(context) : query));
+        List<String> lines = new ArrayList<>(
+                PlanPrinter.formatPlan(query.plan(), isAnalyze ? explained.runProfiled(context) : query));
         if (isAnalyze) {
             lines.addAll(formatPhases(context.getTrackedQuery().getInfo()));
         }
-        return CommandResult.ofRows("EXPLAIN", COLUMNS, lines.stream().map(List::of).toList());
+        return CommandResult.ofRows(
+                "EXPLAIN", COLUMNS, lines.stream().map(List::of).toList());
     }
 
     private static List<String> formatPhases(QueryInfo info) {
         return List.of(
-                "Attempts: %d, nodes: %d, instances: %d".formatted(info.getAttemptCount(), info.getNodeCount(), info.getInstanceCount()),
+                "Attempts: %d, nodes: %d, instances: %d"
+                        .formatted(info.getAttemptCount(), info.getNodeCount(), info.getInstanceCount()),
                 "Planning Time: " + AttemptProfile.formatMillis(info.getPlanningNanos()),
                 "Fence Wait After Planning: " + AttemptProfile.formatMillis(info.getFenceNanos()),
                 "Queued Time: " + AttemptProfile.formatMillis(info.getQueuedNanos()),
                 "Dispatch Time: " + AttemptProfile.formatMillis(info.getDispatchNanos()),
                 "First Instance Start: " + AttemptProfile.formatMillis(info.getFirstInstanceStartNanos()),
                 "Last Instance Start: " + AttemptProfile.formatMillis(info.getLastInstanceStartNanos()),
-                "Slowest Node: " + info.getSlowestNodeName() + ", " + AttemptProfile.formatMillis(info.getSlowestNodeNanos()),
+                "Slowest Node: " + info.getSlowestNodeName() + ", "
+                        + AttemptProfile.formatMillis(info.getSlowestNodeNanos()),
                 "CPU Time: " + AttemptProfile.formatMillis(info.getCpuNanos()),
                 "Peak Memory: " + info.getPeakMemoryBytes() + " bytes",
                 "Execution Time: " + AttemptProfile.formatMillis(info.getExecutionNanos()));

@@ -1,16 +1,17 @@
 package io.nyala.coordinator.statement;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
-import io.nyala.common.NyalaException;
-import java.util.Optional;
-import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.RowSource;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementPortal;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+import java.util.Optional;
+
 /** FETCH and MOVE, forward only. */
 record FetchCommand(Statement.Fetch fetch) implements Command {
     @Override
@@ -36,7 +37,8 @@ record FetchCommand(Statement.Fetch fetch) implements Command {
         }
         return fetch.isMove()
                 ? CommandResult.ofTag("MOVE " + rows.skipRows(rowCount))
-                : new CommandResult("FETCH", true, new RowSource(rows.readRows(rowCount).iterator(), () -> {}));
+                : new CommandResult(
+                        "FETCH", true, new RowSource(rows.readRows(rowCount).iterator(), () -> {}));
     }
 
     private StatementPortal getCursor(StatementContext context) {

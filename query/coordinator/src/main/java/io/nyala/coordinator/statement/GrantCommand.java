@@ -1,22 +1,23 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.CatalogView;
-import java.util.ArrayList;
-import io.nyala.metadata.Change;
-import java.util.stream.Collectors;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
-import io.nyala.common.NyalaException;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.Privilege;
-import io.nyala.parser.ast.QualifiedName;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
-import java.util.Set;
-import io.nyala.common.SqlState;
+import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /** GRANT and REVOKE of privileges on schemas, tables and views, which only their owners may run. */
 record GrantCommand(Statement.GrantPrivileges grant) implements Command {
     @Override
@@ -25,11 +26,16 @@ record GrantCommand(Statement.GrantPrivileges grant) implements Command {
         context.checkWritable(tag);
         CatalogView catalog = context.getScope().catalog();
         Set<Privilege> privileges = resolvePrivileges();
-        List<Integer> granteeIds = grant.grantees().stream().map(name -> name.equals("public") ? Role.PUBLIC_ID : catalog.getRole(name).id()).toList();
+        List<Integer> granteeIds = grant.grantees().stream()
+                .map(name -> name.equals("public")
+                        ? Role.PUBLIC_ID
+                        : catalog.getRole(name).id())
+                .toList();
         List<Change> changes = new ArrayList<>();
         for (QualifiedName name : grant.objects()) {
             for (int objectId : getOwnedObjectIds(catalog, name)) {
-                granteeIds.forEach(granteeId -> changes.add(new Change.SetPrivileges(objectId, granteeId, privileges, !grant.isRevoke())));
+                granteeIds.forEach(granteeId ->
+                        changes.add(new Change.SetPrivileges(objectId, granteeId, privileges, !grant.isRevoke())));
             }
         }
         context.addChanges(changes);
@@ -46,7 +52,9 @@ record GrantCommand(Statement.GrantPrivileges grant) implements Command {
                 .map(name -> allowed.stream()
                         .filter(privilege -> privilege.name().equals(name))
                         .findFirst()
-                        .orElseThrow(() -> new NyalaException(SqlState.INVALID_GRANT_OPERATION, "invalid privilege type %s for %s".formatted(name, isSchema ? "schema" : "relation"))))
+                        .orElseThrow(() -> new NyalaException(
+                                SqlState.INVALID_GRANT_OPERATION,
+                                "invalid privilege type %s for %s".formatted(name, isSchema ? "schema" : "relation"))))
                 .collect(Collectors.toSet());
     }
 

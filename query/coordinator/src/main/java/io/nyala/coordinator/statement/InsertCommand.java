@@ -1,28 +1,28 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.analyzer.AnalyzedQuery;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.coordinator.session.TableWriter;
 import io.nyala.function.ConstantFolder;
 import io.nyala.function.EvaluationContext;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.Privilege;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.Statement;
+import io.nyala.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
-import io.nyala.plan.PlanNode;
-import io.nyala.metadata.Privilege;
-import io.nyala.parser.ast.Query;
-import io.nyala.coordinator.session.Scope;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.coordinator.session.TableWriter;
-import io.nyala.coordinator.session.StatementContext.Plan;
-import io.nyala.function.expression.Expression;
 
 /** INSERT and INSERT OVERWRITE. The rows of a plain VALUES list are buffered in the transaction. */
 final class InsertCommand implements Explainable {
@@ -85,7 +85,10 @@ final class InsertCommand implements Explainable {
             planned = context.planFenced(scope -> {
                 Analyzed analyzed = analyzeInsert(scope);
                 AnalyzedQuery source = analyzed.source();
-                return new Planned(analyzed.table(), new TableWriter(context, analyzed.table()).planWrite(scope, source.root(), source.getResultColumns()));
+                return new Planned(
+                        analyzed.table(),
+                        new TableWriter(context, analyzed.table())
+                                .planWrite(scope, source.root(), source.getResultColumns()));
             });
         }
         return planned;
@@ -97,7 +100,8 @@ final class InsertCommand implements Explainable {
         TableWriter.Outcome outcome = writer.runWrite(getPlan(context), context.getRunOptions(true, isProfiled));
         context.getTransaction().labelWrite(table);
         if (insert.isOverwrite()) {
-            context.addChange(Change.OverwritePartitions.of(table, outcome.files().files(), outcome.files().statistics()));
+            context.addChange(Change.OverwritePartitions.of(
+                    table, outcome.files().files(), outcome.files().statistics()));
         } else {
             writer.appendFiles(outcome.files());
         }
@@ -115,7 +119,8 @@ final class InsertCommand implements Explainable {
                 if (row[index] == null && column.notNull()) {
                     throw new NyalaException(
                             SqlState.NOT_NULL_VIOLATION,
-                            "null value in column \"%s\" of relation \"%s\" violates not-null constraint".formatted(column.name(), table.getName()));
+                            "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                                    .formatted(column.name(), table.getName()));
                 }
             }
             rows.add(Arrays.asList(row));

@@ -2,8 +2,9 @@ package io.nyala.coordinator.statement;
 
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.parser.ast.Statement;
+
 /** ANALYZE and VACUUM. They only check their names: writes gather statistics, and files are merged in the background. */
 record MaintenanceCommand(Statement.Maintenance maintenance) implements Command {
     @Override

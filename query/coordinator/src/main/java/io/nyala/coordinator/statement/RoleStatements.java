@@ -1,17 +1,18 @@
 package io.nyala.coordinator.statement;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.security.ScramVerifier;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
-import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
-import java.util.Objects;
 import io.nyala.metadata.Role;
-import io.nyala.coordinator.security.ScramVerifier;
-import io.nyala.common.SqlState;
 import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** CREATE ROLE, ALTER ROLE, and GRANT and REVOKE of roles. */
 final class RoleStatements {
     private RoleStatements() {}
@@ -20,12 +21,17 @@ final class RoleStatements {
         context.checkWritable("CREATE ROLE");
         CatalogView catalog = context.getScope().catalog();
         catalog.checkSuperuser("create roles");
-        if (create.name().equals("public") || create.name().equals("none") || create.name().startsWith("pg_")) {
+        if (create.name().equals("public")
+                || create.name().equals("none")
+                || create.name().startsWith("pg_")) {
             throw new NyalaException(SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
         }
-        Role role = applyOptions(new Role(context.allocateObjectId(), create.name(), false, false, null, List.of()), create.options());
+        Role role = applyOptions(
+                new Role(context.allocateObjectId(), create.name(), false, false, null, List.of()), create.options());
         context.addChange(new Change.CreateRole(role));
-        create.memberOf().forEach(groupName -> context.addChange(new Change.SetMembership(catalog.getRole(groupName).id(), role.id(), true)));
+        create.memberOf()
+                .forEach(groupName -> context.addChange(
+                        new Change.SetMembership(catalog.getRole(groupName).id(), role.id(), true)));
         return CommandResult.ofTag("CREATE ROLE");
     }
 
@@ -38,8 +44,11 @@ final class RoleStatements {
             catalog.checkSuperuser("change anything but one's own password");
         }
         Role changedRole = applyOptions(role, options);
-        if (role.id() == Role.ADMINISTRATOR_ID && !(changedRole.superuser() && changedRole.canLogin() && changedRole.scramVerifier() != null)) {
-            throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "role \"" + role.name() + "\" must remain a superuser that can log in");
+        if (role.id() == Role.ADMINISTRATOR_ID
+                && !(changedRole.superuser() && changedRole.canLogin() && changedRole.scramVerifier() != null)) {
+            throw new NyalaException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "role \"" + role.name() + "\" must remain a superuser that can log in");
         }
         context.addChange(new Change.AlterRole(changedRole));
         return CommandResult.ofTag("ALTER ROLE");
@@ -52,7 +61,10 @@ final class RoleStatements {
         catalog.checkSuperuser("grant or revoke roles");
         for (String groupName : grant.roles()) {
             for (String memberName : grant.members()) {
-                context.addChange(new Change.SetMembership(catalog.getRole(groupName).id(), catalog.getRole(memberName).id(), !grant.isRevoke()));
+                context.addChange(new Change.SetMembership(
+                        catalog.getRole(groupName).id(),
+                        catalog.getRole(memberName).id(),
+                        !grant.isRevoke()));
             }
         }
         return CommandResult.ofTag(tag);
@@ -70,6 +82,10 @@ final class RoleStatements {
 
     /** A password that already has the form of a verifier is stored as it is: psql's \password sends that. */
     private static @Nullable String createVerifier(String password) {
-        return password.isEmpty() ? null : ScramVerifier.parseText(password).orElseGet(() -> ScramVerifier.fromPassword(password)).toString();
+        return password.isEmpty()
+                ? null
+                : ScramVerifier.parseText(password)
+                        .orElseGet(() -> ScramVerifier.fromPassword(password))
+                        .toString();
     }
 }

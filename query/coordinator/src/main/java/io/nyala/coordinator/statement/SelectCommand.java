@@ -1,26 +1,28 @@
 package io.nyala.coordinator.statement;
 
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.analyzer.AnalyzedQuery;
 import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.attempt.QueryResult;
-import io.nyala.analyzer.AnalyzedQuery;
-import io.nyala.coordinator.session.CommandResult;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.nyala.parser.ast.Query;
 import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.Scope;
-import io.nyala.parser.ast.SqlExpression;
 import io.nyala.coordinator.session.StatementContext;
-import static java.util.Objects.requireNonNull;
 import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.SqlExpression;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A query. It is planned when its columns are first described, and runs on that plan's snapshot. */
 final class SelectCommand implements Explainable {
     /** @param plan null if the statement is only being described */
-    private record Planned(List<ResultColumn> columns, @Nullable Plan plan) {}
+    private record Planned(
+            List<ResultColumn> columns, @Nullable Plan plan) {}
 
     private final Query query;
     private @Nullable Planned planned;
@@ -63,16 +65,22 @@ final class SelectCommand implements Explainable {
     private Planned planQuery(StatementContext context, Scope scope) {
         AnalyzedQuery analyzed = scope.analyzer().analyzeQuery(query);
         List<ResultColumn> columns = analyzed.columns().stream()
-                .map(column -> new ResultColumn(column.name(), column.column().type(), column.tableId(), column.columnNumber()))
+                .map(column -> new ResultColumn(
+                        column.name(), column.column().type(), column.tableId(), column.columnNumber()))
                 .toList();
-        return new Planned(columns, context.isDescribing() ? null : context.createPlan(scope, analyzed.root(), analyzed.getResultColumns()));
+        return new Planned(
+                columns,
+                context.isDescribing()
+                        ? null
+                        : context.createPlan(scope, analyzed.root(), analyzed.getResultColumns()));
     }
 
     /** Connection pools send such a query to check a connection. It reads no metadata, so it needs no fence. */
     private boolean isListOfConstants() {
         return !query.hasClauses()
                 && query.body() instanceof Query.SelectBlock block
-                && block.equals(new Query.SelectBlock(false, List.of(), block.items(), List.of(), null, List.of(), false, null, List.of()))
+                && block.equals(new Query.SelectBlock(
+                        false, List.of(), block.items(), List.of(), null, List.of(), false, null, List.of()))
                 && block.items().stream().allMatch(item -> item.expression() instanceof SqlExpression.Constant);
     }
 }

@@ -1,12 +1,13 @@
 package io.nyala.coordinator.statement;
 
 import io.nyala.analyzer.Analyzer;
-import io.nyala.coordinator.session.CommandResult;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.PreparedStatement;
 import io.nyala.coordinator.session.Session;
-import io.nyala.common.SqlState;
 import io.nyala.parser.ast.Statement;
+
 /** CLOSE, PREPARE, DEALLOCATE and DISCARD, which only add or remove objects of the session. */
 final class SessionStatements {
     private SessionStatements() {}
@@ -26,7 +27,9 @@ final class SessionStatements {
         if (!(body instanceof Statement.Select || body instanceof Statement.Insert)) {
             throw new NyalaException(SqlState.SYNTAX_ERROR, "PREPARE accepts queries and INSERT only");
         }
-        PreparedStatement statement = new PreparedStatement(prepare.statement(), prepare.parameterTypes().stream().map(Analyzer::resolveType).toList());
+        PreparedStatement statement = new PreparedStatement(
+                prepare.statement(),
+                prepare.parameterTypes().stream().map(Analyzer::resolveType).toList());
         statement.getDescription(session);
         session.getStatements().addStatement(prepare.name(), statement);
         return CommandResult.ofTag("PREPARE");
@@ -45,7 +48,8 @@ final class SessionStatements {
     static CommandResult discardState(Statement.Discard discard, Session session) {
         if (discard.target().equals("ALL")) {
             if (session.getTransaction().isBlock()) {
-                throw new NyalaException(SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+                throw new NyalaException(
+                        SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
             }
             session.getPortals().closeAll();
             session.getStatements().removeNamedStatements();

@@ -1,25 +1,31 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.Identifiers;
-import io.nyala.coordinator.system.CatalogView;
-import java.util.stream.Collectors;
-import io.nyala.coordinator.session.CommandResult;
-import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
-import io.nyala.common.SqlState;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.Identifiers;
 import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** SET and RESET. */
 final class SettingStatements {
     private SettingStatements() {}
 
     static CommandResult setVariable(Statement.SetVariable set, StatementContext context) {
         Setting setting = Setting.getByName(set.name());
-        Stream<String> values = set.values().stream().map(value -> setting == Setting.SEARCH_PATH ? Identifiers.quoteIdentifier(value) : value);
-        changeSetting(context, setting, set.values().isEmpty() ? null : values.collect(Collectors.joining(", ")), set.isLocal());
+        Stream<String> values = set.values().stream()
+                .map(value -> setting == Setting.SEARCH_PATH ? Identifiers.quoteIdentifier(value) : value);
+        changeSetting(
+                context,
+                setting,
+                set.values().isEmpty() ? null : values.collect(Collectors.joining(", ")),
+                set.isLocal());
         return CommandResult.ofTag("SET");
     }
 
@@ -42,9 +48,11 @@ final class SettingStatements {
         String oldValue = settings.getValue(setting);
         settings.setValue(setting, text, isLocal);
         boolean isModeChanged = !settings.getValue(setting).equals(oldValue)
-                && (setting == Setting.TRANSACTION_ISOLATION || (setting == Setting.TRANSACTION_READ_ONLY && oldValue.equals("on")));
+                && (setting == Setting.TRANSACTION_ISOLATION
+                        || (setting == Setting.TRANSACTION_READ_ONLY && oldValue.equals("on")));
         if (isModeChanged && context.getTransaction().hasReadSnapshot()) {
-            throw new NyalaException(SqlState.ACTIVE_SQL_TRANSACTION, setting.getSqlName() + " must be set before any query");
+            throw new NyalaException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, setting.getSqlName() + " must be set before any query");
         }
     }
 }

@@ -1,19 +1,20 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.Identifiers;
-import io.nyala.coordinator.system.CatalogView;
-import java.util.stream.Collectors;
-import io.nyala.metadata.Column;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
-import java.util.Optional;
-import io.nyala.metadata.Relation;
-import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.parser.ast.Statement;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.Identifiers;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.Relation;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.ViewMetadata;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
 /** SHOW CREATE TABLE and SHOW CREATE VIEW. */
 record ShowCreateCommand(Statement.ShowCreate show) implements Command {
     private static final List<ResultColumn> COLUMNS = ResultColumn.ofText("statement");
@@ -27,12 +28,20 @@ record ShowCreateCommand(Statement.ShowCreate show) implements Command {
     public CommandResult execute(StatementContext context) {
         CatalogView catalog = context.getScope().catalog();
         Relation relation = catalog.getRelation(show.name());
-        String name = Identifiers.quoteIdentifier(catalog.getSnapshot().getSchemaName(relation)) + "." + Identifiers.quoteIdentifier(relation.getName());
+        String name = Identifiers.quoteIdentifier(catalog.getSnapshot().getSchemaName(relation)) + "."
+                + Identifiers.quoteIdentifier(relation.getName());
         String statement = switch (relation) {
-            case ViewMetadata view -> "CREATE VIEW " + name + " " + formatNames(view.getColumns()) + " AS\n" + view.getDefinition().sqlText();
-            case TableMetadata table -> "CREATE TABLE " + name
-                    + table.getColumns().stream().map(ShowCreateCommand::formatColumn).collect(Collectors.joining(",\n    ", " (\n    ", "\n)"))
-                    + (table.getPartitionKey().isEmpty() ? "" : " PARTITIONED BY " + formatNames(table.getPartitionKey()));
+            case ViewMetadata view ->
+                "CREATE VIEW " + name + " " + formatNames(view.getColumns()) + " AS\n"
+                        + view.getDefinition().sqlText();
+            case TableMetadata table ->
+                "CREATE TABLE " + name
+                        + table.getColumns().stream()
+                                .map(ShowCreateCommand::formatColumn)
+                                .collect(Collectors.joining(",\n    ", " (\n    ", "\n)"))
+                        + (table.getPartitionKey().isEmpty()
+                                ? ""
+                                : " PARTITIONED BY " + formatNames(table.getPartitionKey()));
         };
         return CommandResult.ofRows("SHOW", COLUMNS, List.of(List.of(statement)));
     }
@@ -42,6 +51,8 @@ record ShowCreateCommand(Statement.ShowCreate show) implements Command {
     }
 
     private static String formatNames(List<Column> columns) {
-        return columns.stream().map(column -> Identifiers.quoteIdentifier(column.name())).collect(Collectors.joining(", ", "(", ")"));
+        return columns.stream()
+                .map(column -> Identifiers.quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", ", "(", ")"));
     }
 }

@@ -1,23 +1,24 @@
 package io.nyala.coordinator.statement;
 
-import java.util.stream.Gatherers;
-import io.nyala.coordinator.system.CatalogView;
-import io.nyala.coordinator.system.Partition;
-import java.util.ArrayList;
-import io.nyala.vector.Batch;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.RowSource;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.Partition;
+import io.nyala.metadata.Privilege;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.Statement;
+import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import io.nyala.metadata.Privilege;
-import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.coordinator.session.RowSource;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import io.nyala.metadata.TableMetadata;
+
 /** SHOW PARTITIONS: one row per partition in key order, with its typed key columns and its totals. */
 record ShowPartitionsCommand(Statement.ShowPartitions show) implements Command {
     @Override
@@ -51,7 +52,8 @@ record ShowPartitionsCommand(Statement.ShowPartitions show) implements Command {
     private static List<ResultColumn> getColumns(TableMetadata table) {
         return Stream.concat(
                         table.getPartitionKey().stream().map(column -> new ResultColumn(column.name(), column.type())),
-                        Stream.of("file_count", "row_count", "size_bytes").map(name -> new ResultColumn(name, DataType.BIGINT)))
+                        Stream.of("file_count", "row_count", "size_bytes")
+                                .map(name -> new ResultColumn(name, DataType.BIGINT)))
                 .toList();
     }
 }

@@ -1,14 +1,15 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Schema;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.metadata.Schema;
-import io.nyala.coordinator.session.StatementContext;
+
 /** SHOW SCHEMAS. */
 record ShowSchemasCommand() implements Command {
     private static final List<ResultColumn> COLUMNS = ResultColumn.ofText("name", "owner");
@@ -21,9 +22,12 @@ record ShowSchemasCommand() implements Command {
     @Override
     public CommandResult execute(StatementContext context) {
         CatalogView catalog = context.getScope().catalog();
-        return CommandResult.ofRows("SHOW", COLUMNS, catalog.getSnapshot().getSchemas().stream()
-                .sorted(Comparator.comparing(Schema::name))
-                .map(schema -> List.of(schema.name(), catalog.getRoleName(schema.ownerId())))
-                .toList());
+        return CommandResult.ofRows(
+                "SHOW",
+                COLUMNS,
+                catalog.getSnapshot().getSchemas().stream()
+                        .sorted(Comparator.comparing(Schema::name))
+                        .map(schema -> List.of(schema.name(), catalog.getRoleName(schema.ownerId())))
+                        .toList());
     }
 }

@@ -1,27 +1,28 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.CatalogView;
-import java.util.ArrayList;
-import io.nyala.vector.Batch;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.Comparator;
-import io.nyala.vector.DataType;
-import io.nyala.function.expression.Expression;
+import io.nyala.coordinator.session.RowSource;
+import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.FunctionRegistry;
-import java.util.stream.IntStream;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.Schema;
+import io.nyala.parser.ast.Statement;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import io.nyala.metadata.Relation;
-import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.coordinator.session.RowSource;
-import io.nyala.metadata.Schema;
-import io.nyala.coordinator.session.Scope;
-import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
-import io.nyala.vector.Vector;
+import java.util.stream.IntStream;
+
 /** SHOW TABLES: the tables and views of the search path or of one schema, on which the role has a privilege. */
 record ShowTablesCommand(Statement.ShowTables show) implements Command {
     private static final List<ResultColumn> COLUMNS = ResultColumn.ofText("name", "schema", "kind");
@@ -35,23 +36,34 @@ record ShowTablesCommand(Statement.ShowTables show) implements Command {
     public CommandResult execute(StatementContext context) {
         Scope scope = context.getScope();
         CatalogView catalog = scope.catalog();
-        List<Schema> schemas = show.schemaName() == null ? catalog.getSearchedSchemas() : List.of(catalog.getSchema(show.schemaName()));
+        List<Schema> schemas = show.schemaName() == null
+                ? catalog.getSearchedSchemas()
+                : List.of(catalog.getSchema(show.schemaName()));
         List<List<String>> rows = new ArrayList<>();
         for (Schema schema : schemas) {
             catalog.getRelations(schema).stream()
                     .filter(catalog::hasAnyPrivilege)
                     .sorted(Comparator.comparing(Relation::getName))
-                    .forEach(relation -> rows.add(List.of(relation.getName(), schema.name(), CatalogView.getKindName(relation))));
+                    .forEach(relation ->
+                            rows.add(List.of(relation.getName(), schema.name(), CatalogView.getKindName(relation))));
         }
         Batch batch = Batch.fromRows(ResultColumn.getTypes(COLUMNS), rows);
-        return new CommandResult("SHOW", false, RowSource.ofBatches(List.of(show.pattern() == null ? batch : filterNames(scope, batch, show.pattern()))));
+        return new CommandResult(
+                "SHOW",
+                false,
+                RowSource.ofBatches(
+                        List.of(show.pattern() == null ? batch : filterNames(scope, batch, show.pattern()))));
     }
 
     private static Batch filterNames(Scope scope, Batch batch, String pattern) {
         Expression.Column name = scope.columnAllocator().allocateColumn("name", DataType.TEXT);
-        Expression condition = FunctionRegistry.resolveOperator("~~", List.of(name, new Expression.Literal(pattern, DataType.TEXT)));
-        Vector matches = ExpressionCompiler.compileExpression(condition, List.of(name), scope.evaluationContext()).evaluateBatch(batch);
-        int[] rows = IntStream.range(0, batch.rowCount()).filter(row -> Objects.equals(matches.getValue(DataType.BOOLEAN, row), true)).toArray();
+        Expression condition =
+                FunctionRegistry.resolveOperator("~~", List.of(name, new Expression.Literal(pattern, DataType.TEXT)));
+        Vector matches = ExpressionCompiler.compileExpression(condition, List.of(name), scope.evaluationContext())
+                .evaluateBatch(batch);
+        int[] rows = IntStream.range(0, batch.rowCount())
+                .filter(row -> Objects.equals(matches.getValue(DataType.BOOLEAN, row), true))
+                .toArray();
         return batch.gatherRows(rows, rows.length);
     }
 }

@@ -1,16 +1,17 @@
 package io.nyala.coordinator.statement;
 
-import java.util.Arrays;
+import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
-import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
 import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
 /** SHOW of one setting, or of all. */
 record ShowVariableCommand(Statement.ShowVariable show) implements Command {
     @Override
@@ -25,12 +26,15 @@ record ShowVariableCommand(Statement.ShowVariable show) implements Command {
                 ? List.of(List.of(settings.getValue(Setting.getByName(show.name()))))
                 : Arrays.stream(Setting.values())
                         .sorted(Comparator.comparing(Setting::getSqlName, String.CASE_INSENSITIVE_ORDER))
-                        .map(setting -> List.of(setting.getSqlName(), settings.getValue(setting), setting.getDescription()))
+                        .map(setting ->
+                                List.of(setting.getSqlName(), settings.getValue(setting), setting.getDescription()))
                         .toList();
         return CommandResult.ofRows("SHOW", getColumns(), rows);
     }
 
     private List<ResultColumn> getColumns() {
-        return show.name() == null ? ResultColumn.ofText("name", "setting", "description") : ResultColumn.ofText(Setting.getByName(show.name()).getSqlName());
+        return show.name() == null
+                ? ResultColumn.ofText("name", "setting", "description")
+                : ResultColumn.ofText(Setting.getByName(show.name()).getSqlName());
     }
 }

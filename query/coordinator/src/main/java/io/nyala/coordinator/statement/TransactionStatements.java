@@ -1,21 +1,24 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.client.Notice;
 import io.nyala.common.NyalaException;
-import io.nyala.coordinator.session.Session;
-import io.nyala.coordinator.setting.Setting;
 import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.Transaction;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.parser.ast.Statement;
+
 /** BEGIN, COMMIT, ROLLBACK, SET TRANSACTION and the savepoint statements. */
 final class TransactionStatements {
     private TransactionStatements() {}
 
     static CommandResult beginBlock(Statement.Begin begin, StatementContext context) {
         if (context.getTransaction().isBlock()) {
-            context.getSession().sendNotice(Notice.ofWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
+            context.getSession()
+                    .sendNotice(Notice.ofWarning(
+                            SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
         }
         setModes(context, begin.modes(), false);
         context.getTransaction().beginBlock();
@@ -27,10 +30,12 @@ final class TransactionStatements {
         if (isChained) {
             getBlock(context, "AND CHAIN");
         } else if (!context.getTransaction().isBlock()) {
-            session.sendNotice(Notice.ofWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+            session.sendNotice(
+                    Notice.ofWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
         }
         Statement.TransactionModes modes = new Statement.TransactionModes(
-                session.getSettings().getValue(Setting.TRANSACTION_ISOLATION), session.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY));
+                session.getSettings().getValue(Setting.TRANSACTION_ISOLATION),
+                session.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY));
         boolean isCommitted = isCommit && !context.getTransaction().isFailed();
         if (isCommitted) {
             session.commitTransaction();
@@ -68,7 +73,8 @@ final class TransactionStatements {
     /** @param construct the subject of the error message outside a transaction block */
     static Transaction getBlock(StatementContext context, String construct) {
         if (!context.getTransaction().isBlock()) {
-            throw new NyalaException(SqlState.NO_ACTIVE_SQL_TRANSACTION, construct + " can only be used in transaction blocks");
+            throw new NyalaException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, construct + " can only be used in transaction blocks");
         }
         return context.getTransaction();
     }

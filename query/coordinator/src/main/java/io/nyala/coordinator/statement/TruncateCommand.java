@@ -1,15 +1,16 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import java.util.List;
-import java.util.Map;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Privilege;
+import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
-import io.nyala.coordinator.session.StatementContext;
-import io.nyala.metadata.TableMetadata;
+import java.util.List;
+import java.util.Map;
+
 /** TRUNCATE. */
 record TruncateCommand(Statement.Truncate truncate) implements Command {
     @Override

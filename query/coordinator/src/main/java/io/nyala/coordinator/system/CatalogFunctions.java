@@ -1,19 +1,21 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.vector.DataType;
-import io.nyala.parser.Keywords;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
-import java.util.Objects;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.PgTypes;
-import io.nyala.metadata.Schema;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
-import io.nyala.common.SqlState;
+import io.nyala.metadata.Schema;
+import io.nyala.parser.Keywords;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** The functions that read the session or its snapshot. Their signatures are declared in the function registry. */
 record CatalogFunctions(CatalogView catalog) {
-    @Nullable Object invokeFunction(String name, List<Object> arguments) {
+    @Nullable
+    Object invokeFunction(String name, List<Object> arguments) {
         if (name.equals("pg_has_role") || name.endsWith("_privilege")) {
             return new PrivilegeFunctions(catalog).invokeFunction(name, arguments);
         }
@@ -31,14 +33,22 @@ record CatalogFunctions(CatalogView catalog) {
 
     private @Nullable Object invokeWithoutArgument(String name) {
         return switch (name) {
-            case "version" -> "PostgreSQL " + Setting.SERVER_VERSION.getDefaultValue() + " (Nyala) on Java " + Runtime.version().feature();
+            case "version" ->
+                "PostgreSQL " + Setting.SERVER_VERSION.getDefaultValue() + " (Nyala) on Java "
+                        + Runtime.version().feature();
             case "current_database", "current_catalog" -> CatalogView.DATABASE_NAME;
-            case "current_schema" -> getCurrentSchemas(false).stream().findFirst().orElse(null);
+            case "current_schema" ->
+                getCurrentSchemas(false).stream().findFirst().orElse(null);
             case "current_user", "current_role", "user" -> catalog.getRole().name();
             case "session_user" -> catalog.getSessionRole().name();
             case "metadata_version" -> catalog.getSnapshot().getVersion();
             case "pg_backend_pid" -> Long.valueOf(catalog.getEnvironment().processId());
-            case "pg_get_keywords" -> Keywords.listRestrictedWords().stream().map(word -> Keywords.isReserved(word) ? List.of(word, "R", "reserved") : List.of(word, "T", "reserved (can be function or type name)")).toList();
+            case "pg_get_keywords" ->
+                Keywords.listRestrictedWords().stream()
+                        .map(word -> Keywords.isReserved(word)
+                                ? List.of(word, "R", "reserved")
+                                : List.of(word, "T", "reserved (can be function or type name)"))
+                        .toList();
             default -> throw createUnknownFunctionError(name);
         };
     }
@@ -47,17 +57,28 @@ record CatalogFunctions(CatalogView catalog) {
         ObjectNames names = new ObjectNames(catalog);
         return switch (name) {
             case "regclassout" -> ObjectNames.formatOid(oid, names::formatRelation);
-            case "regtypeout" -> ObjectNames.formatOid(oid, _ -> PgTypes.findType(oid).map(DataType::toString));
-            case "regnamespaceout" -> ObjectNames.formatOid(oid, _ -> names.findSchema(oid).map(schema -> Identifiers.quoteIdentifier(schema.name())));
+            case "regtypeout" ->
+                ObjectNames.formatOid(oid, _ -> PgTypes.findType(oid).map(DataType::toString));
+            case "regnamespaceout" ->
+                ObjectNames.formatOid(
+                        oid, _ -> names.findSchema(oid).map(schema -> Identifiers.quoteIdentifier(schema.name())));
             case "regprocout" -> ObjectNames.formatOid(oid, CatalogTypes::findFunctionName);
-            case "format_type" -> PgTypes.findType(oid)
-                    .map(type -> PgTypes.applyModifier(type, arguments.getLast() instanceof Long modifier ? modifier.intValue() : -1).toString())
-                    .orElse(oid == 0 ? "-" : "???");
+            case "format_type" ->
+                PgTypes.findType(oid)
+                        .map(type -> PgTypes.applyModifier(
+                                        type, arguments.getLast() instanceof Long modifier ? modifier.intValue() : -1)
+                                .toString())
+                        .orElse(oid == 0 ? "-" : "???");
             case "pg_get_userbyid" -> catalog.getRoleName((int) oid);
-            case "pg_table_is_visible" -> catalog.findAnyRelation(oid).map(catalog::isVisible).orElse(null);
+            case "pg_table_is_visible" ->
+                catalog.findAnyRelation(oid).map(catalog::isVisible).orElse(null);
             case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
-            case "pg_get_viewdef" -> catalog.findAnyRelation(oid).map(CatalogRelation::getViewText).orElse(null);
-            case "pg_table_size", "pg_relation_size", "pg_total_relation_size" -> catalog.findAnyRelation(oid).map(relation -> relation.getStatistics().sizeBytes()).orElse(null);
+            case "pg_get_viewdef" ->
+                catalog.findAnyRelation(oid).map(CatalogRelation::getViewText).orElse(null);
+            case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
+                catalog.findAnyRelation(oid)
+                        .map(relation -> relation.getStatistics().sizeBytes())
+                        .orElse(null);
             case "pg_database_size" -> getDatabaseSize();
             case "has_load_label" -> catalog.getSnapshot().hasLabel((int) oid, (String) arguments.getLast());
             default -> throw createUnknownFunctionError(name);
@@ -68,41 +89,72 @@ record CatalogFunctions(CatalogView catalog) {
         ObjectNames names = new ObjectNames(catalog);
         SessionSettings settings = catalog.getEnvironment().settings();
         return switch (name) {
-            case "regclassin" -> ObjectNames.parseOid(text, _ -> names.getRelation(text).oid());
+            case "regclassin" ->
+                ObjectNames.parseOid(text, _ -> names.getRelation(text).oid());
             case "regtypein" -> ObjectNames.parseOid(text, ObjectNames::getTypeOid);
-            case "regnamespacein" -> ObjectNames.parseOid(text, _ -> names.getSchema(ObjectNames.parseName(text).toString()).id());
+            case "regnamespacein" ->
+                ObjectNames.parseOid(
+                        text,
+                        _ -> names.getSchema(ObjectNames.parseName(text).toString())
+                                .id());
             case "regprocin" -> ObjectNames.parseOid(text, ObjectNames::getFunctionOid);
-            case "to_regclass" -> names.findRelation(text).map(relation -> Long.valueOf(relation.oid())).orElse(null);
+            case "to_regclass" ->
+                names.findRelation(text)
+                        .map(relation -> Long.valueOf(relation.oid()))
+                        .orElse(null);
             case "to_regtype" -> ObjectNames.findTypeOid(text).orElse(null);
-            case "to_regnamespace" -> names.findSchema(ObjectNames.parseName(text).toString()).map(schema -> Long.valueOf(schema.id())).orElse(null);
+            case "to_regnamespace" ->
+                names.findSchema(ObjectNames.parseName(text).toString())
+                        .map(schema -> Long.valueOf(schema.id()))
+                        .orElse(null);
             case "pg_get_viewdef" -> names.getRelation(text).getViewText();
             case "pg_database_size" -> getDatabaseSize();
-            case "current_setting" -> Objects.equals(arguments.getLast(), true) && Setting.findByName(text).isEmpty() ? null : settings.getValue(Setting.getByName(text));
-            case "set_config" -> setValue(Setting.getByName(text), (String) arguments.get(1), Objects.equals(arguments.getLast(), true));
-            case "cancel_query" -> catalog.getEnvironment().history().cancelClusterQuery(text, catalog.getVisibleUserName());
+            case "current_setting" ->
+                Objects.equals(arguments.getLast(), true)
+                                && Setting.findByName(text).isEmpty()
+                        ? null
+                        : settings.getValue(Setting.getByName(text));
+            case "set_config" ->
+                setValue(Setting.getByName(text), (String) arguments.get(1), Objects.equals(arguments.getLast(), true));
+            case "cancel_query" ->
+                catalog.getEnvironment().history().cancelClusterQuery(text, catalog.getVisibleUserName());
             default -> throw createUnknownFunctionError(name);
         };
     }
 
     private String setValue(Setting setting, @Nullable String text, boolean isLocal) {
-        if (setting == Setting.ROLE || setting == Setting.TRANSACTION_ISOLATION || setting == Setting.TRANSACTION_READ_ONLY) {
-            throw new NyalaException(SqlState.CANT_CHANGE_RUNTIME_PARAMETER, "parameter \"" + setting.getSqlName() + "\" can be changed by SET only");
+        if (setting == Setting.ROLE
+                || setting == Setting.TRANSACTION_ISOLATION
+                || setting == Setting.TRANSACTION_READ_ONLY) {
+            throw new NyalaException(
+                    SqlState.CANT_CHANGE_RUNTIME_PARAMETER,
+                    "parameter \"" + setting.getSqlName() + "\" can be changed by SET only");
         }
         catalog.getEnvironment().settings().setValue(setting, text, isLocal);
         return catalog.getEnvironment().settings().getValue(setting);
     }
 
     private List<String> getCurrentSchemas(boolean includesImplicit) {
-        List<String> storedNames = catalog.getSearchedSchemas().stream().map(Schema::name).toList();
+        List<String> storedNames =
+                catalog.getSearchedSchemas().stream().map(Schema::name).toList();
         return (includesImplicit ? catalog.getEffectiveSearchPath() : catalog.getSearchPath())
-                .stream().distinct().filter(name -> storedNames.contains(name) || SystemSchema.findByName(name).isPresent()).toList();
+                .stream()
+                        .distinct()
+                        .filter(name -> storedNames.contains(name)
+                                || SystemSchema.findByName(name).isPresent())
+                        .toList();
     }
 
     private long getDatabaseSize() {
-        return catalog.getSnapshot().getTables().mapToLong(table -> table.getStatistics().sizeBytes()).sum();
+        return catalog.getSnapshot()
+                .getTables()
+                .mapToLong(table -> table.getStatistics().sizeBytes())
+                .sum();
     }
 
     private static NyalaException createUnknownFunctionError(String name) {
-        return new NyalaException(SqlState.INTERNAL_ERROR, "function " + name + " is declared but has no implementation for these arguments");
+        return new NyalaException(
+                SqlState.INTERNAL_ERROR,
+                "function " + name + " is declared but has no implementation for these arguments");
     }
 }

@@ -1,25 +1,38 @@
 package io.nyala.coordinator.system;
 
-import java.util.Arrays;
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
-import io.nyala.vector.TypeKind;
 import java.util.UUID;
+import java.util.stream.Stream;
+
 /** The contents of pg_type. */
 final class CatalogTypes {
     static final int DEFAULT_COLLATION_OID = 100;
 
     static final List<DataType> TYPES = Stream.concat(
-                    Arrays.stream(TypeKind.values()).filter(kind -> kind != TypeKind.ARRAY).map(DataType::of),
-                    Arrays.stream(TypeKind.values()).filter(kind -> kind.getArrayOid() != 0).map(kind -> DataType.ofArray(DataType.of(kind))))
+                    Arrays.stream(TypeKind.values())
+                            .filter(kind -> kind != TypeKind.ARRAY)
+                            .map(DataType::of),
+                    Arrays.stream(TypeKind.values())
+                            .filter(kind -> kind.getArrayOid() != 0)
+                            .map(kind -> DataType.ofArray(DataType.of(kind))))
             .toList();
 
     private static final Set<TypeKind> UNDERSCORED_KINDS = EnumSet.of(
-            TypeKind.NUMERIC, TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL, TypeKind.UUID, TypeKind.JSON, TypeKind.RECORD);
+            TypeKind.NUMERIC,
+            TypeKind.DATE,
+            TypeKind.TIME,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ,
+            TypeKind.INTERVAL,
+            TypeKind.UUID,
+            TypeKind.JSON,
+            TypeKind.RECORD);
     private static final int FIRST_FUNCTION_OID = 14_000;
 
     /** Drivers recognize types by the names of their input and output functions, which are all that regproc knows. */
@@ -31,7 +44,9 @@ final class CatalogTypes {
     private CatalogTypes() {}
 
     static String getName(DataType type) {
-        return type.kind() == TypeKind.ARRAY ? "_" + getName(type.getElementType()) : type.kind().getCatalogName();
+        return type.kind() == TypeKind.ARRAY
+                ? "_" + getName(type.getElementType())
+                : type.kind().getCatalogName();
     }
 
     static String getCategory(DataType type) {
@@ -50,7 +65,11 @@ final class CatalogTypes {
     }
 
     static int getCollationOid(DataType type) {
-        return (type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind().isCharacter() ? DEFAULT_COLLATION_OID : 0;
+        return (type.kind() == TypeKind.ARRAY ? type.getElementType() : type)
+                        .kind()
+                        .isCharacter()
+                ? DEFAULT_COLLATION_OID
+                : 0;
     }
 
     static long getFunctionOid(DataType type, String suffix) {
@@ -64,10 +83,14 @@ final class CatalogTypes {
 
     static Optional<String> findFunctionName(long oid) {
         long index = oid - FIRST_FUNCTION_OID;
-        return index < 0 || index >= FUNCTION_NAMES.size() ? Optional.empty() : Optional.of(FUNCTION_NAMES.get((int) index));
+        return index < 0 || index >= FUNCTION_NAMES.size()
+                ? Optional.empty()
+                : Optional.of(FUNCTION_NAMES.get((int) index));
     }
 
     private static String getFunctionName(DataType type, String suffix) {
-        return type.kind() == TypeKind.ARRAY ? "array_" + suffix : getName(type) + (UNDERSCORED_KINDS.contains(type.kind()) ? "_" : "") + suffix;
+        return type.kind() == TypeKind.ARRAY
+                ? "array_" + suffix
+                : getName(type) + (UNDERSCORED_KINDS.contains(type.kind()) ? "_" : "") + suffix;
     }
 }

@@ -1,36 +1,39 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.analyzer.VirtualTableLookup;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.history.QueryHistory;
+import io.nyala.coordinator.setting.SessionSettings;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.function.SessionFunctions;
+import io.nyala.health.MembershipService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Privilege;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Statement;
+import io.nyala.plan.VirtualTable;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import io.nyala.health.MembershipService;
-import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
 import java.util.Optional;
-import io.nyala.metadata.Privilege;
-import io.nyala.parser.ast.QualifiedName;
-import io.nyala.metadata.Relation;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
-import io.nyala.function.SessionFunctions;
-import io.nyala.coordinator.setting.SessionSettings;
 import java.util.Set;
-import io.nyala.coordinator.setting.Setting;
-import io.nyala.common.SqlState;
-import io.nyala.parser.ast.Statement;
 import java.util.stream.Stream;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.plan.VirtualTable;
-import io.nyala.analyzer.VirtualTableLookup;
+import org.jspecify.annotations.Nullable;
+
 /** A metadata snapshot as one session sees it: name resolution, privileges, system tables and catalog functions. */
 public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     public static final String DATABASE_NAME = "nyala";
-    public static final Set<Privilege> SCHEMA_PRIVILEGES = Collections.unmodifiableSet(EnumSet.of(Privilege.USAGE, Privilege.CREATE));
-    public static final Set<Privilege> RELATION_PRIVILEGES = Collections.unmodifiableSet(EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE));
+    public static final Set<Privilege> SCHEMA_PRIVILEGES =
+            Collections.unmodifiableSet(EnumSet.of(Privilege.USAGE, Privilege.CREATE));
+    public static final Set<Privilege> RELATION_PRIVILEGES =
+            Collections.unmodifiableSet(EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE));
 
     private final MetadataSnapshot snapshot;
     private final Role sessionRole;
@@ -39,14 +42,16 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     private final Environment environment;
 
     /** What system tables and catalog functions read besides the snapshot. */
-    public record Environment(SessionSettings settings, int processId, MembershipService membership, QueryHistory history) {}
+    public record Environment(
+            SessionSettings settings, int processId, MembershipService membership, QueryHistory history) {}
 
     /** Throws if the session's user no longer exists, or is no longer a member of the role that it has set. */
     public CatalogView(MetadataSnapshot snapshot, int sessionRoleId, Environment environment) {
         this.snapshot = snapshot;
         this.environment = environment;
         sessionRole = snapshot.findRole(sessionRoleId)
-                .orElseThrow(() -> new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
+                .orElseThrow(() -> new NyalaException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
         String roleName = environment.settings().getValue(Setting.ROLE);
         role = roleName.equals(Setting.ROLE.getDefaultValue()) ? sessionRole : getRole(roleName);
         checkMembership(sessionRole, role);
@@ -55,7 +60,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     @Override
     public @Nullable VirtualTable findTable(String schemaName, String tableName) {
-        return SystemTables.findTable(schemaName, tableName).map(table -> table.bindTo(this)).orElse(null);
+        return SystemTables.findTable(schemaName, tableName)
+                .map(table -> table.bindTo(this))
+                .orElse(null);
     }
 
     @Override
@@ -77,7 +84,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     public Role getRole(String name) {
-        return snapshot.findRole(name).orElseThrow(() -> new NyalaException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
+        return snapshot.findRole(name)
+                .orElseThrow(
+                        () -> new NyalaException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
     }
 
     /** Returns a role that the current role is a member of. */
@@ -97,19 +106,26 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     /** Returns the stored schemas of the search path that exist and that the role may use. */
     public List<Schema> getSearchedSchemas() {
-        return searchPath.stream().distinct().flatMap(name -> snapshot.findSchema(name).stream()).filter(this::canUseSchema).toList();
+        return searchPath.stream()
+                .distinct()
+                .flatMap(name -> snapshot.findSchema(name).stream())
+                .filter(this::canUseSchema)
+                .toList();
     }
 
     /** Throws for a system schema, which no statement may change. */
     public Optional<Schema> findSchema(String name) {
         if (SystemSchema.findByName(name).isPresent()) {
-            throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system schema");
+            throw new NyalaException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system schema");
         }
         return snapshot.findSchema(name);
     }
 
     public Schema getSchema(String name) {
-        return findSchema(name).orElseThrow(() -> new NyalaException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"));
+        return findSchema(name)
+                .orElseThrow(() ->
+                        new NyalaException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"));
     }
 
     /** Returns the schema of a new relation, and checks that the role may create it there. */
@@ -118,7 +134,10 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
         String qualifier = name.getQualifier();
         Schema schema = qualifier != null
                 ? getSchema(qualifier)
-                : getSearchedSchemas().stream().findFirst().orElseThrow(() -> new NyalaException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+                : getSearchedSchemas().stream()
+                        .findFirst()
+                        .orElseThrow(() -> new NyalaException(
+                                SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
         checkSchemaPrivilege(schema, Privilege.CREATE);
         return schema;
     }
@@ -133,7 +152,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
         }
         for (String schemaName : getEffectiveSearchPath()) {
             Optional<CatalogRelation> relation = findInSchema(schemaName, name.getName());
-            if (relation.isPresent() && (relation.get().stored() == null || canUseSchema(relation.get().schema()))) {
+            if (relation.isPresent()
+                    && (relation.get().stored() == null
+                            || canUseSchema(relation.get().schema()))) {
                 return relation;
             }
         }
@@ -142,8 +163,11 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     /** Resolves a stored table or view. Throws for a system table. */
     public Optional<Relation> findRelation(QualifiedName name) {
-        return findAnyRelation(name).map(relation -> Optional.ofNullable(relation.stored())
-                .orElseThrow(() -> new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system table")));
+        return findAnyRelation(name)
+                .map(relation -> Optional.ofNullable(relation.stored())
+                        .orElseThrow(() -> new NyalaException(
+                                SqlState.INSUFFICIENT_PRIVILEGE,
+                                "permission denied: \"" + name + "\" is a system table")));
     }
 
     public Relation getRelation(QualifiedName name) {
@@ -155,7 +179,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     public List<Relation> getRelations(Schema schema) {
-        return snapshot.getRelations().stream().filter(relation -> relation.getSchemaId() == schema.id()).toList();
+        return snapshot.getRelations().stream()
+                .filter(relation -> relation.getSchemaId() == schema.id())
+                .toList();
     }
 
     public boolean hasRole(int groupId) {
@@ -163,15 +189,20 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     public boolean hasAnyPrivilege(Relation relation) {
-        return role.superuser() || RELATION_PRIVILEGES.stream().anyMatch(privilege -> snapshot.hasPrivilege(role.id(), relation.getId(), privilege));
+        return role.superuser()
+                || RELATION_PRIVILEGES.stream()
+                        .anyMatch(privilege -> snapshot.hasPrivilege(role.id(), relation.getId(), privilege));
     }
 
     public void checkPrivilege(Relation relation, Privilege privilege) {
-        checkAllowed(snapshot.hasPrivilege(role.id(), relation.getId(), privilege), "permission denied for " + getKindName(relation) + " " + relation.getName());
+        checkAllowed(
+                snapshot.hasPrivilege(role.id(), relation.getId(), privilege),
+                "permission denied for " + getKindName(relation) + " " + relation.getName());
     }
 
     public void checkOwner(Relation relation) {
-        checkAllowed(hasRole(relation.getOwnerId()), "must be owner of " + getKindName(relation) + " " + relation.getName());
+        checkAllowed(
+                hasRole(relation.getOwnerId()), "must be owner of " + getKindName(relation) + " " + relation.getName());
     }
 
     public void checkOwner(Schema schema) {
@@ -196,7 +227,8 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     public static void checkKind(Relation relation, Statement.ObjectKind kind) {
         String expectedName = kind.name().toLowerCase(Locale.ROOT);
         if (!getKindName(relation).equals(expectedName)) {
-            throw new NyalaException(SqlState.WRONG_OBJECT_TYPE, "\"" + relation.getName() + "\" is not a " + expectedName);
+            throw new NyalaException(
+                    SqlState.WRONG_OBJECT_TYPE, "\"" + relation.getName() + "\" is not a " + expectedName);
         }
     }
 
@@ -206,7 +238,8 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     public static NyalaException createUndefinedRelationError(QualifiedName name) {
-        return new NyalaException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist").withPosition(name.position());
+        return new NyalaException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")
+                .withPosition(name.position());
     }
 
     Environment getEnvironment() {
@@ -214,33 +247,43 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     /** Returns the user whose queries this session may see and cancel, or null for all users. */
-    @Nullable String getVisibleUserName() {
+    @Nullable
+    String getVisibleUserName() {
         return role.superuser() ? null : sessionRole.name();
     }
 
     /** Returns the search path with pg_catalog in front, unless it is listed. */
     List<String> getEffectiveSearchPath() {
         String catalogName = SystemSchema.PG_CATALOG.toSchema().name();
-        return searchPath.contains(catalogName) ? searchPath : Stream.concat(Stream.of(catalogName), searchPath.stream()).toList();
+        return searchPath.contains(catalogName)
+                ? searchPath
+                : Stream.concat(Stream.of(catalogName), searchPath.stream()).toList();
     }
 
     Stream<Schema> streamSchemas() {
-        return Stream.concat(Arrays.stream(SystemSchema.values()).map(SystemSchema::toSchema), snapshot.getSchemas().stream());
+        return Stream.concat(
+                Arrays.stream(SystemSchema.values()).map(SystemSchema::toSchema), snapshot.getSchemas().stream());
     }
 
     Stream<CatalogRelation> streamRelations() {
-        return Stream.concat(SystemTables.getRelations().stream(), snapshot.getRelations().stream().map(relation -> CatalogRelation.of(snapshot, relation)));
+        return Stream.concat(
+                SystemTables.getRelations().stream(),
+                snapshot.getRelations().stream().map(relation -> CatalogRelation.of(snapshot, relation)));
     }
 
     Optional<CatalogRelation> findAnyRelation(long oid) {
         return oid < MetadataSnapshot.FIRST_OBJECT_ID
-                ? SystemTables.getRelations().stream().filter(relation -> relation.oid() == oid).findFirst()
+                ? SystemTables.getRelations().stream()
+                        .filter(relation -> relation.oid() == oid)
+                        .findFirst()
                 : snapshot.findRelation((int) oid).map(relation -> CatalogRelation.of(snapshot, relation));
     }
 
     /** Whether the unqualified name of relation resolves to it. */
     boolean isVisible(CatalogRelation relation) {
-        return findAnyRelation(new QualifiedName(List.of(relation.name()), 0)).filter(found -> found.oid() == relation.oid()).isPresent();
+        return findAnyRelation(new QualifiedName(List.of(relation.name()), 0))
+                .filter(found -> found.oid() == relation.oid())
+                .isPresent();
     }
 
     /** Whether information_schema and the system schema list relation to this role. */
@@ -249,7 +292,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     private Optional<CatalogRelation> findInSchema(String schemaName, String name) {
-        return SystemTables.findRelation(schemaName, name).or(() -> snapshot.findRelation(schemaName, name).map(relation -> CatalogRelation.of(snapshot, relation)));
+        return SystemTables.findRelation(schemaName, name)
+                .or(() -> snapshot.findRelation(schemaName, name)
+                        .map(relation -> CatalogRelation.of(snapshot, relation)));
     }
 
     private boolean canUseSchema(Schema schema) {
@@ -257,12 +302,17 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     private void checkSchemaPrivilege(Schema schema, Privilege privilege) {
-        checkAllowed(snapshot.hasPrivilege(role.id(), schema.id(), privilege), "permission denied for schema " + schema.name());
+        checkAllowed(
+                snapshot.hasPrivilege(role.id(), schema.id(), privilege),
+                "permission denied for schema " + schema.name());
     }
 
     private static void checkDatabase(QualifiedName name) {
-        if (name.parts().size() > 3 || (name.parts().size() == 3 && !name.parts().getFirst().equals(DATABASE_NAME))) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "cross-database references are not implemented: " + name).withPosition(name.position());
+        if (name.parts().size() > 3
+                || (name.parts().size() == 3 && !name.parts().getFirst().equals(DATABASE_NAME))) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "cross-database references are not implemented: " + name)
+                    .withPosition(name.position());
         }
     }
 

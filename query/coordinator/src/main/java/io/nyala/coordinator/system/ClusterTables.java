@@ -1,21 +1,21 @@
 package io.nyala.coordinator.system;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.nyala.coordinator.proto.QueryInfo;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.DataFile;
 import io.nyala.function.EvaluationContext;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Locale;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Privilege;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
-import io.nyala.metadata.TableMetadata;
 import io.nyala.function.TextFormat;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Privilege;
+import io.nyala.metadata.TableMetadata;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The tables of the system schema. Those about data list only the tables that the role may select from. */
 final class ClusterTables {
@@ -34,7 +34,8 @@ final class ClusterTables {
     }
 
     private static SystemTable<WorkerInfo> defineNodes() {
-        return SystemTable.ofSmall("nodes", catalog -> catalog.getEnvironment().membership().getView().getWorkers().stream())
+        return SystemTable.ofSmall(
+                        "nodes", catalog -> catalog.getEnvironment().membership().getView().getWorkers().stream())
                 .addColumns("name text", WorkerInfo::name)
                 .addColumns("state text", worker -> worker.state().name().toLowerCase(Locale.ROOT))
                 .addColumns("incarnation int8", WorkerInfo::incarnation)
@@ -43,40 +44,77 @@ final class ClusterTables {
                 .addColumns("load int4", WorkerInfo::load)
                 .addColumns("is_slow bool", WorkerInfo::slow)
                 .addColumns("is_stopping bool", WorkerInfo::draining)
-                .addLookups("is_witness bool", (catalog, worker) -> catalog.getSnapshot().getWitnessNames().contains(worker.name()))
-                .addLookups("is_coordinator bool", (catalog, worker) -> catalog.getEnvironment().membership().getLocalWorker().name().equals(worker.name()))
-                .addLookups("lifecycle text", (catalog, worker) -> catalog.getSnapshot().getWorkerLifecycle(worker.name()).name().toLowerCase(Locale.ROOT));
+                .addLookups(
+                        "is_witness bool",
+                        (catalog, worker) ->
+                                catalog.getSnapshot().getWitnessNames().contains(worker.name()))
+                .addLookups(
+                        "is_coordinator bool",
+                        (catalog, worker) -> catalog.getEnvironment()
+                                .membership()
+                                .getLocalWorker()
+                                .name()
+                                .equals(worker.name()))
+                .addLookups(
+                        "lifecycle text",
+                        (catalog, worker) -> catalog.getSnapshot()
+                                .getWorkerLifecycle(worker.name())
+                                .name()
+                                .toLowerCase(Locale.ROOT));
     }
 
     private static SystemTable<TableMetadata> defineTableTotals() {
         return addTableName(SystemTable.ofRelations("tables", 1, ClusterTables::streamTables), table -> table)
                 .addLookups("owner text", (catalog, table) -> catalog.getRoleName(table.getOwnerId()))
-                .addColumns("partition_key text[]", table -> table.getPartitionKey().stream().map(Column::name).toList())
+                .addColumns(
+                        "partition_key text[]",
+                        table -> table.getPartitionKey().stream()
+                                .map(Column::name)
+                                .toList())
                 .addColumns("file_count int8", table -> table.getStatistics().fileCount())
                 .addColumns("row_count int8", table -> table.getStatistics().rowCount())
                 .addColumns("size_bytes int8", table -> table.getStatistics().sizeBytes());
     }
 
     private static SystemTable<TablePartition> definePartitions() {
-        SystemTable<TablePartition> partitions = SystemTable.ofRelations("partitions", 100, (catalog, restrictions) -> streamTables(catalog, restrictions)
-                .flatMap(table -> Partition.streamPartitions(table).map(partition -> new TablePartition(table, partition))));
+        SystemTable<TablePartition> partitions = SystemTable.ofRelations(
+                "partitions",
+                100,
+                (catalog, restrictions) -> streamTables(catalog, restrictions)
+                        .flatMap(table -> Partition.streamPartitions(table)
+                                .map(partition -> new TablePartition(table, partition))));
         return addTableName(partitions, TablePartition::table)
-                .addLookups("partition text", (catalog, row) -> formatPartition(catalog, row.table(), row.partition().values()))
+                .addLookups(
+                        "partition text",
+                        (catalog, row) -> formatPartition(
+                                catalog, row.table(), row.partition().values()))
                 .addColumns("file_count int8", row -> row.partition().fileCount())
                 .addColumns("row_count int8", row -> row.partition().rowCount())
                 .addColumns("size_bytes int8", row -> row.partition().sizeBytes());
     }
 
     private static SystemTable<TableFile> defineFiles() {
-        SystemTable<TableFile> files = SystemTable.ofRelations("files", 100, (catalog, restrictions) -> streamTables(catalog, restrictions)
-                .flatMap(table -> Partition.streamFiles(table).map(file -> new TableFile(table, file))));
+        SystemTable<TableFile> files = SystemTable.ofRelations(
+                "files",
+                100,
+                (catalog, restrictions) -> streamTables(catalog, restrictions)
+                        .flatMap(table -> Partition.streamFiles(table).map(file -> new TableFile(table, file))));
         return addTableName(files, TableFile::table)
-                .addLookups("partition text", (catalog, row) -> formatPartition(catalog, row.table(), row.file().partitionValues()))
+                .addLookups(
+                        "partition text",
+                        (catalog, row) ->
+                                formatPartition(catalog, row.table(), row.file().partitionValues()))
                 .addColumns("file_id int8", row -> row.file().fileId())
                 .addColumns("row_count int8", row -> row.file().rowCount())
                 .addColumns("size_bytes int8", row -> row.file().sizeBytes())
-                .addLookups("replica_count int4", (catalog, row) -> getReplicaNames(catalog, row).size())
-                .addLookups("live_replica_count int4", (catalog, row) -> getReplicaNames(catalog, row).stream().filter(name -> isAlive(catalog, name)).count())
+                .addLookups(
+                        "replica_count int4",
+                        (catalog, row) -> getReplicaNames(catalog, row).size())
+                .addLookups(
+                        "live_replica_count int4",
+                        (catalog, row) -> getReplicaNames(catalog, row).stream()
+                                .filter(name -> isAlive(catalog, name))
+                                .count())
                 .addLookups("replicas text[]", ClusterTables::getReplicaNames);
     }
 
@@ -86,20 +124,25 @@ final class ClusterTables {
         for (FieldDescriptor field : QueryInfo.getDescriptor().getFields()) {
             String name = field.getName();
             if (name.endsWith("_nanos")) {
-                table.addColumns(name.replace("_nanos", "_ms float8"), info -> (Long) info.getField(field) / 1000 / 1e3);
+                table.addColumns(
+                        name.replace("_nanos", "_ms float8"), info -> (Long) info.getField(field) / 1000 / 1e3);
             } else if (name.endsWith("_micros")) {
                 table.addColumns(name.replace("_micros", "_time timestamptz"), info -> info.getField(field));
             } else if (field.getJavaType() == FieldDescriptor.JavaType.STRING) {
                 table.addColumns(name + " text", info -> info.hasField(field) ? info.getField(field) : null);
             } else {
-                table.addColumns(name + (field.getJavaType() == FieldDescriptor.JavaType.INT ? " int4" : " int8"), info -> info.getField(field));
+                table.addColumns(
+                        name + (field.getJavaType() == FieldDescriptor.JavaType.INT ? " int4" : " int8"),
+                        info -> info.getField(field));
             }
         }
         return table;
     }
 
     private static <T> SystemTable<T> addTableName(SystemTable<T> table, Function<T, TableMetadata> getTable) {
-        return table.addLookups("schema_name text", (catalog, row) -> catalog.getSnapshot().getSchemaName(getTable.apply(row)))
+        return table.addLookups(
+                        "schema_name text",
+                        (catalog, row) -> catalog.getSnapshot().getSchemaName(getTable.apply(row)))
                 .addColumns("table_name text", row -> getTable.apply(row).getName());
     }
 
@@ -107,16 +150,22 @@ final class ClusterTables {
         MetadataSnapshot snapshot = catalog.getSnapshot();
         int roleId = catalog.getRole().id();
         return snapshot.getTables()
-                .filter(table -> restrictions.allowsValue("table_name", table.getName()) && restrictions.allowsValue("schema_name", snapshot.getSchemaName(table)))
-                .filter(table -> snapshot.hasPrivilege(roleId, table.getId(), Privilege.SELECT) && snapshot.hasPrivilege(roleId, table.getSchemaId(), Privilege.USAGE));
+                .filter(table -> restrictions.allowsValue("table_name", table.getName())
+                        && restrictions.allowsValue("schema_name", snapshot.getSchemaName(table)))
+                .filter(table -> snapshot.hasPrivilege(roleId, table.getId(), Privilege.SELECT)
+                        && snapshot.hasPrivilege(roleId, table.getSchemaId(), Privilege.USAGE));
     }
 
     private static String formatPartition(CatalogView catalog, TableMetadata table, List<Object> values) {
-        EvaluationContext context = new EvaluationContext(catalog.getEnvironment().settings().getZone(), 0, 0, catalog);
+        EvaluationContext context =
+                new EvaluationContext(catalog.getEnvironment().settings().getZone(), 0, 0, catalog);
         StringJoiner text = new StringJoiner("/");
         for (int index = 0; index < values.size(); index++) {
             Column column = table.getPartitionKey().get(index);
-            text.add(column.name() + "=" + (values.get(index) == null ? "NULL" : TextFormat.formatValue(column.type(), values.get(index), context)));
+            text.add(column.name() + "="
+                    + (values.get(index) == null
+                            ? "NULL"
+                            : TextFormat.formatValue(column.type(), values.get(index), context)));
         }
         return text.toString();
     }

@@ -1,16 +1,17 @@
 package io.nyala.coordinator.system;
 
-import java.util.function.ToLongFunction;
 import io.nyala.analyzer.Analyzer;
-import java.util.List;
-import java.util.function.LongFunction;
 import io.nyala.common.NyalaException;
-import java.util.Optional;
-import io.nyala.parser.ast.QualifiedName;
-import io.nyala.metadata.Schema;
-import io.nyala.coordinator.setting.SqlNames;
-import io.nyala.parser.SqlParser;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.setting.SqlNames;
+import io.nyala.metadata.Schema;
+import io.nyala.parser.SqlParser;
+import io.nyala.parser.ast.QualifiedName;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+
 /** Conversions between OIDs and the names of relations, types, schemas and functions. */
 record ObjectNames(CatalogView catalog) {
     Optional<CatalogRelation> findRelation(String text) {
@@ -18,16 +19,23 @@ record ObjectNames(CatalogView catalog) {
     }
 
     CatalogRelation getRelation(String text) {
-        return findRelation(text).orElseThrow(() -> CatalogView.createUndefinedRelationError(new QualifiedName(parseName(text).parts(), 0)));
+        return findRelation(text)
+                .orElseThrow(() -> CatalogView.createUndefinedRelationError(
+                        new QualifiedName(parseName(text).parts(), 0)));
     }
 
     Optional<String> formatRelation(long oid) {
-        return catalog.findAnyRelation(oid).map(relation -> (catalog.isVisible(relation) ? "" : Identifiers.quoteIdentifier(relation.schema().name()) + ".")
-                + Identifiers.quoteIdentifier(relation.name()));
+        return catalog.findAnyRelation(oid)
+                .map(relation -> (catalog.isVisible(relation)
+                                ? ""
+                                : Identifiers.quoteIdentifier(relation.schema().name()) + ".")
+                        + Identifiers.quoteIdentifier(relation.name()));
     }
 
     Optional<Schema> findSchema(String name) {
-        return catalog.streamSchemas().filter(schema -> schema.name().equals(name)).findFirst();
+        return catalog.streamSchemas()
+                .filter(schema -> schema.name().equals(name))
+                .findFirst();
     }
 
     Optional<Schema> findSchema(long oid) {
@@ -35,7 +43,9 @@ record ObjectNames(CatalogView catalog) {
     }
 
     Schema getSchema(String name) {
-        return findSchema(name).orElseThrow(() -> new NyalaException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"));
+        return findSchema(name)
+                .orElseThrow(() ->
+                        new NyalaException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"));
     }
 
     static long getTypeOid(String text) {
@@ -52,7 +62,8 @@ record ObjectNames(CatalogView catalog) {
 
     static long getFunctionOid(String text) {
         return CatalogTypes.findFunctionOid(parseName(text).getName())
-                .orElseThrow(() -> new NyalaException(SqlState.UNDEFINED_FUNCTION, "function \"" + text + "\" does not exist"));
+                .orElseThrow(() ->
+                        new NyalaException(SqlState.UNDEFINED_FUNCTION, "function \"" + text + "\" does not exist"));
     }
 
     /** Implements the input function of an OID alias type, which accepts a number as well as a name. */

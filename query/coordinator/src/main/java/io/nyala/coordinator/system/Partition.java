@@ -1,16 +1,18 @@
 package io.nyala.coordinator.system;
 
-import java.util.Spliterator;
-import java.util.Spliterators;
-import java.util.stream.StreamSupport;
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.metadata.DataFile;
-import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.vector.Values;
-import static java.util.Objects.requireNonNull;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
 /** The totals of the files of one partition. values is in partition key order and may hold nulls. */
 public record Partition(List<Object> values, long fileCount, long rowCount, long sizeBytes) {
     /** Returns the partitions in key order, decoding one manifest at a time. */
@@ -28,7 +30,11 @@ public record Partition(List<Object> values, long fileCount, long rowCount, long
             public Partition next() {
                 Partition total = new Partition(requireNonNull(nextFile).partitionValues(), 0, 0, 0);
                 while (nextFile != null && Values.compareLists(nextFile.partitionValues(), total.values) == 0) {
-                    total = new Partition(total.values, total.fileCount + 1, total.rowCount + nextFile.rowCount(), total.sizeBytes + nextFile.sizeBytes());
+                    total = new Partition(
+                            total.values,
+                            total.fileCount + 1,
+                            total.rowCount + nextFile.rowCount(),
+                            total.sizeBytes + nextFile.sizeBytes());
                     nextFile = files.hasNext() ? files.next() : null;
                 }
                 return total;

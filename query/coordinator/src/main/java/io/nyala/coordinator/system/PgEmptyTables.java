@@ -1,66 +1,109 @@
 package io.nyala.coordinator.system;
 
+import static io.nyala.coordinator.system.SystemTable.ofEmpty;
+
 import java.util.List;
 import java.util.stream.Stream;
-import static io.nyala.coordinator.system.SystemTable.ofEmpty;
 
 /** The relations of pg_catalog for kinds of objects that cannot be created here. Clients join them regardless. */
 final class PgEmptyTables {
     private PgEmptyTables() {}
 
     static List<SystemTable<?>> defineTables() {
-        return Stream.of(defineTableParts(), defineOtherObjects()).flatMap(List::stream).toList();
+        return Stream.of(defineTableParts(), defineOtherObjects())
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static List<SystemTable<?>> defineTableParts() {
         return List.of(
                 ofEmpty("pg_attrdef", "oid adrelid oid, adnum int2, adbin text"),
                 ofEmpty("pg_description", "objoid classoid oid, objsubid int4, description text"),
-                ofEmpty("pg_constraint", "oid connamespace conrelid contypid conindid conparentid confrelid oid, conname name, "
-                        + "contype confupdtype confdeltype confmatchtype char, coninhcount int4, conbin text, "
-                        + "condeferrable condeferred convalidated conislocal connoinherit bool, conkey confkey confdelsetcols int2[]"),
-                ofEmpty("pg_index", "indexrelid indrelid oid, indnatts indnkeyatts int2, indkey indoption int2[], "
-                        + "indisunique indnullsnotdistinct indisprimary indisexclusion indimmediate indisclustered bool, "
-                        + "indisvalid indisready indislive indisreplident bool, indcollation indclass oid[], indexprs indpred text"),
+                ofEmpty(
+                        "pg_constraint",
+                        "oid connamespace conrelid contypid conindid conparentid confrelid oid, conname name, "
+                                + "contype confupdtype confdeltype confmatchtype char, coninhcount int4, conbin text, "
+                                + "condeferrable condeferred convalidated conislocal connoinherit bool, conkey confkey confdelsetcols int2[]"),
+                ofEmpty(
+                        "pg_index",
+                        "indexrelid indrelid oid, indnatts indnkeyatts int2, indkey indoption int2[], "
+                                + "indisunique indnullsnotdistinct indisprimary indisexclusion indimmediate indisclustered bool, "
+                                + "indisvalid indisready indislive indisreplident bool, indcollation indclass oid[], indexprs indpred text"),
                 ofEmpty("pg_indexes", "schemaname tablename indexname tablespace name, indexdef text"),
                 ofEmpty("pg_inherits", "inhrelid inhparent oid, inhseqno int4, inhdetachpending bool"),
-                ofEmpty("pg_partitioned_table", "partrelid partdefid oid, partstrat char, partnatts int2, partattrs int2[], partexprs text"),
-                ofEmpty("pg_policy", "oid polrelid oid, polname name, polcmd char, polpermissive bool, polroles oid[], polqual polwithcheck text"),
-                ofEmpty("pg_policies", "schemaname tablename policyname name, roles name[], permissive cmd qual with_check text"),
-                ofEmpty("pg_statistic_ext", "oid stxrelid stxnamespace stxowner oid, stxname name, stxstattarget int4, stxkeys int2[], stxkind char[]"),
-                ofEmpty("pg_stats", "schemaname tablename attname name, inherited bool, null_frac n_distinct correlation float4, avg_width int4"),
-                ofEmpty("pg_rewrite", "oid ev_class oid, rulename name, ev_type ev_enabled char, is_instead bool, ev_qual ev_action text"),
+                ofEmpty(
+                        "pg_partitioned_table",
+                        "partrelid partdefid oid, partstrat char, partnatts int2, partattrs int2[], partexprs text"),
+                ofEmpty(
+                        "pg_policy",
+                        "oid polrelid oid, polname name, polcmd char, polpermissive bool, polroles oid[], polqual polwithcheck text"),
+                ofEmpty(
+                        "pg_policies",
+                        "schemaname tablename policyname name, roles name[], permissive cmd qual with_check text"),
+                ofEmpty(
+                        "pg_statistic_ext",
+                        "oid stxrelid stxnamespace stxowner oid, stxname name, stxstattarget int4, stxkeys int2[], stxkind char[]"),
+                ofEmpty(
+                        "pg_stats",
+                        "schemaname tablename attname name, inherited bool, null_frac n_distinct correlation float4, avg_width int4"),
+                ofEmpty(
+                        "pg_rewrite",
+                        "oid ev_class oid, rulename name, ev_type ev_enabled char, is_instead bool, ev_qual ev_action text"),
                 ofEmpty("pg_rules", "schemaname tablename rulename name, definition text"),
-                ofEmpty("pg_trigger", "oid tgrelid tgparentid tgfoid tgconstrrelid tgconstrindid tgconstraint oid, tgname name, "
-                        + "tgtype tgnargs int2, tgenabled char, tgisinternal tgdeferrable tginitdeferred bool, tgattr int2[], tgqual text"),
+                ofEmpty(
+                        "pg_trigger",
+                        "oid tgrelid tgparentid tgfoid tgconstrrelid tgconstrindid tgconstraint oid, tgname name, "
+                                + "tgtype tgnargs int2, tgenabled char, tgisinternal tgdeferrable tginitdeferred bool, tgattr int2[], tgqual text"),
                 ofEmpty("pg_depend", "classid objid refclassid refobjid oid, objsubid refobjsubid int4, deptype char"));
     }
 
     private static List<SystemTable<?>> defineOtherObjects() {
         return List.of(
-                ofEmpty("pg_proc", "oid pronamespace proowner prolang provariadic prorettype oid, proname name, "
-                        + "prokind provolatile proparallel char, prosecdef proleakproof proisstrict proretset bool, "
-                        + "procost prorows float4, pronargs pronargdefaults int2, proargtypes proallargtypes oid[], "
-                        + "proargmodes char[], proargnames proconfig proacl text[], proargdefaults prosrc probin text"),
+                ofEmpty(
+                        "pg_proc",
+                        "oid pronamespace proowner prolang provariadic prorettype oid, proname name, "
+                                + "prokind provolatile proparallel char, prosecdef proleakproof proisstrict proretset bool, "
+                                + "procost prorows float4, pronargs pronargdefaults int2, proargtypes proallargtypes oid[], "
+                                + "proargmodes char[], proargnames proconfig proacl text[], proargdefaults prosrc probin text"),
                 ofEmpty("pg_aggregate", "aggfnoid aggtransfn aggfinalfn regproc, aggkind char, aggtranstype oid"),
                 ofEmpty("pg_language", "oid lanowner oid, lanname name, lanispl lanpltrusted bool"),
                 ofEmpty("pg_cast", "oid castsource casttarget castfunc oid, castcontext castmethod char"),
-                ofEmpty("pg_operator", "oid oprnamespace oprleft oprright oprresult oid, oprname name, oprkind char, oprcode regproc"),
+                ofEmpty(
+                        "pg_operator",
+                        "oid oprnamespace oprleft oprright oprresult oid, oprname name, oprkind char, oprcode regproc"),
                 ofEmpty("pg_opclass", "oid opcmethod opcnamespace opcintype oid, opcname name, opcdefault bool"),
                 ofEmpty("pg_enum", "oid enumtypid oid, enumsortorder float4, enumlabel name"),
                 ofEmpty("pg_range", "rngtypid rngsubtype rngmultitypid rngcollation oid"),
-                ofEmpty("pg_conversion", "oid connamespace conowner oid, conname name, conforencoding contoencoding int4, conproc regproc, condefault bool"),
-                ofEmpty("pg_sequence", "seqrelid seqtypid oid, seqstart seqincrement seqmax seqmin seqcache int8, seqcycle bool"),
-                ofEmpty("pg_sequences", "schemaname sequencename sequenceowner name, start_value min_value max_value increment_by last_value int8"),
-                ofEmpty("pg_matviews", "schemaname matviewname matviewowner tablespace name, hasindexes ispopulated bool, definition text"),
+                ofEmpty(
+                        "pg_conversion",
+                        "oid connamespace conowner oid, conname name, conforencoding contoencoding int4, conproc regproc, condefault bool"),
+                ofEmpty(
+                        "pg_sequence",
+                        "seqrelid seqtypid oid, seqstart seqincrement seqmax seqmin seqcache int8, seqcycle bool"),
+                ofEmpty(
+                        "pg_sequences",
+                        "schemaname sequencename sequenceowner name, start_value min_value max_value increment_by last_value int8"),
+                ofEmpty(
+                        "pg_matviews",
+                        "schemaname matviewname matviewowner tablespace name, hasindexes ispopulated bool, definition text"),
                 ofEmpty("pg_tablespace", "oid spcowner oid, spcname name, spcacl spcoptions text[]"),
-                ofEmpty("pg_extension", "oid extowner extnamespace oid, extname name, extrelocatable bool, extversion text, extconfig oid[]"),
+                ofEmpty(
+                        "pg_extension",
+                        "oid extowner extnamespace oid, extname name, extrelocatable bool, extversion text, extconfig oid[]"),
                 ofEmpty("pg_available_extensions", "name name, default_version installed_version comment text"),
-                ofEmpty("pg_event_trigger", "oid evtowner evtfoid oid, evtname evtevent name, evtenabled char, evttags text[]"),
-                ofEmpty("pg_foreign_data_wrapper", "oid fdwowner fdwhandler fdwvalidator oid, fdwname name, fdwacl fdwoptions text[]"),
-                ofEmpty("pg_foreign_server", "oid srvowner srvfdw oid, srvname name, srvtype srvversion text, srvacl srvoptions text[]"),
+                ofEmpty(
+                        "pg_event_trigger",
+                        "oid evtowner evtfoid oid, evtname evtevent name, evtenabled char, evttags text[]"),
+                ofEmpty(
+                        "pg_foreign_data_wrapper",
+                        "oid fdwowner fdwhandler fdwvalidator oid, fdwname name, fdwacl fdwoptions text[]"),
+                ofEmpty(
+                        "pg_foreign_server",
+                        "oid srvowner srvfdw oid, srvname name, srvtype srvversion text, srvacl srvoptions text[]"),
                 ofEmpty("pg_foreign_table", "ftrelid ftserver oid, ftoptions text[]"),
-                ofEmpty("pg_publication", "oid pubowner oid, pubname name, puballtables pubinsert pubupdate pubdelete pubtruncate pubviaroot bool"),
+                ofEmpty(
+                        "pg_publication",
+                        "oid pubowner oid, pubname name, puballtables pubinsert pubupdate pubdelete pubtruncate pubviaroot bool"),
                 ofEmpty("pg_publication_namespace", "oid pnpubid pnnspid oid"),
                 ofEmpty("pg_publication_rel", "oid prpubid prrelid oid, prqual text, prattrs int2[]"),
                 ofEmpty("pg_default_acl", "oid defaclrole defaclnamespace oid, defaclobjtype char, defaclacl text[]"),

@@ -1,21 +1,21 @@
 package io.nyala.coordinator.system;
 
-import java.util.stream.Collectors;
-import io.nyala.vector.DataType;
-import java.util.EnumSet;
-import io.nyala.metadata.Grant;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.nyala.coordinator.format.PgTypes;
-import java.util.function.Predicate;
+import io.nyala.coordinator.system.CatalogRelation.Attribute;
+import io.nyala.metadata.Grant;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
-import java.util.Set;
+import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
-import io.nyala.coordinator.system.CatalogRelation.Attribute;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The relations of pg_catalog that describe schemas, tables, views, columns and types. */
 final class PgRelationTables {
@@ -27,7 +27,15 @@ final class PgRelationTables {
     private PgRelationTables() {}
 
     static List<SystemTable<?>> defineTables() {
-        return List.of(defineNamespace(), defineClass(), defineAttribute(), defineType(), defineTablesView(), defineViewsView(), defineTableStatistics("pg_stat_user_tables"), defineTableStatistics("pg_stat_all_tables"));
+        return List.of(
+                defineNamespace(),
+                defineClass(),
+                defineAttribute(),
+                defineType(),
+                defineTablesView(),
+                defineViewsView(),
+                defineTableStatistics("pg_stat_user_tables"),
+                defineTableStatistics("pg_stat_all_tables"));
     }
 
     private static SystemTable<Schema> defineNamespace() {
@@ -35,12 +43,19 @@ final class PgRelationTables {
                 .addColumns("oid oid", Schema::id)
                 .addColumns("nspname name", Schema::name)
                 .addColumns("nspowner oid", Schema::ownerId)
-                .addLookups("nspacl text[]", (catalog, schema) -> formatGrants(catalog, schema.id(), schema.ownerId(), CatalogView.SCHEMA_PRIVILEGES));
+                .addLookups(
+                        "nspacl text[]",
+                        (catalog, schema) ->
+                                formatGrants(catalog, schema.id(), schema.ownerId(), CatalogView.SCHEMA_PRIVILEGES));
     }
 
     private static SystemTable<CatalogRelation> defineClass() {
-        return SystemTable.ofRelations("pg_class", 1, (catalog, restrictions) -> catalog.streamRelations()
-                        .filter(relation -> restrictions.allowsOid("oid", relation.oid()) && restrictions.allowsValue("relname", relation.name())))
+        return SystemTable.ofRelations(
+                        "pg_class",
+                        1,
+                        (catalog, restrictions) -> catalog.streamRelations()
+                                .filter(relation -> restrictions.allowsOid("oid", relation.oid())
+                                        && restrictions.allowsValue("relname", relation.name())))
                 .addColumns("oid oid", CatalogRelation::oid)
                 .addColumns("relname name", CatalogRelation::name)
                 .addColumns("relnamespace oid", relation -> relation.schema().id())
@@ -48,11 +63,25 @@ final class PgRelationTables {
                 .addColumns("relkind char", relation -> relation.isTable() ? "r" : "v")
                 .addColumns("relam oid", relation -> relation.isTable() ? ACCESS_METHOD_OID : 0)
                 .addColumns("relnatts int2", relation -> relation.columns().size())
-                .addColumns("reltuples float4", relation -> Double.valueOf((float) relation.getStatistics().rowCount()))
-                .addColumns("relpages int4", relation -> Math.min(Integer.MAX_VALUE, Math.ceilDiv(relation.getStatistics().sizeBytes(), PAGE_BYTES)))
-                .addLookups("relacl text[]", (catalog, relation) -> formatGrants(catalog, relation.oid(), relation.ownerId(), CatalogView.RELATION_PRIVILEGES))
-                .addConstants("reltype reloftype relfilenode reltablespace reltoastrelid relrewrite oid, relallvisible int4, relchecks int2", 0)
-                .addConstants("relhasindex relisshared relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition bool", false)
+                .addColumns(
+                        "reltuples float4",
+                        relation ->
+                                Double.valueOf((float) relation.getStatistics().rowCount()))
+                .addColumns(
+                        "relpages int4",
+                        relation -> Math.min(
+                                Integer.MAX_VALUE,
+                                Math.ceilDiv(relation.getStatistics().sizeBytes(), PAGE_BYTES)))
+                .addLookups(
+                        "relacl text[]",
+                        (catalog, relation) -> formatGrants(
+                                catalog, relation.oid(), relation.ownerId(), CatalogView.RELATION_PRIVILEGES))
+                .addConstants(
+                        "reltype reloftype relfilenode reltablespace reltoastrelid relrewrite oid, relallvisible int4, relchecks int2",
+                        0)
+                .addConstants(
+                        "relhasindex relisshared relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition bool",
+                        false)
                 .addConstants("relispopulated bool", true)
                 .addConstants("relpersistence char", "p")
                 .addConstants("relreplident char", "d")
@@ -60,18 +89,30 @@ final class PgRelationTables {
     }
 
     private static SystemTable<Attribute> defineAttribute() {
-        return SystemTable.ofRelations("pg_attribute", 15, (catalog, restrictions) -> catalog.streamRelations()
-                        .filter(relation -> restrictions.allowsOid("attrelid", relation.oid()))
-                        .flatMap(CatalogRelation::streamAttributes))
+        return SystemTable.ofRelations(
+                        "pg_attribute",
+                        15,
+                        (catalog, restrictions) -> catalog.streamRelations()
+                                .filter(relation -> restrictions.allowsOid("attrelid", relation.oid()))
+                                .flatMap(CatalogRelation::streamAttributes))
                 .addColumns("attrelid oid", attribute -> attribute.relation().oid())
                 .addColumns("attname name", attribute -> attribute.column().name())
                 .addColumns("attnum int2", attribute -> attribute.column().id())
-                .addColumns("atttypid oid", attribute -> attribute.column().type().getOid())
-                .addColumns("atttypmod int4", attribute -> PgTypes.getModifier(attribute.column().type()))
-                .addColumns("attlen int2", attribute -> PgTypes.getLength(attribute.column().type().kind()))
-                .addColumns("attndims int4", attribute -> attribute.column().type().kind() == TypeKind.ARRAY ? 1 : 0)
+                .addColumns(
+                        "atttypid oid", attribute -> attribute.column().type().getOid())
+                .addColumns(
+                        "atttypmod int4",
+                        attribute -> PgTypes.getModifier(attribute.column().type()))
+                .addColumns(
+                        "attlen int2",
+                        attribute -> PgTypes.getLength(attribute.column().type().kind()))
+                .addColumns(
+                        "attndims int4", attribute -> attribute.column().type().kind() == TypeKind.ARRAY ? 1 : 0)
                 .addColumns("attnotnull bool", attribute -> attribute.column().notNull())
-                .addColumns("attcollation oid", attribute -> CatalogTypes.getCollationOid(attribute.column().type()))
+                .addColumns(
+                        "attcollation oid",
+                        attribute ->
+                                CatalogTypes.getCollationOid(attribute.column().type()))
                 .addConstants("attstattarget attcacheoff int4", -1)
                 .addConstants("attinhcount int4", 0)
                 .addConstants("attbyval atthasdef atthasmissing attisdropped bool", false)
@@ -87,19 +128,30 @@ final class PgRelationTables {
                 .addColumns("oid oid", DataType::getOid)
                 .addColumns("typname name", CatalogTypes::getName)
                 .addColumns("typlen int2", type -> PgTypes.getLength(type.kind()))
-                .addColumns("typbyval bool", type -> PgTypes.getLength(type.kind()) > 0 && PgTypes.getLength(type.kind()) <= 8)
-                .addColumns("typtype char", type -> type.kind() == TypeKind.RECORD || type.kind() == TypeKind.UNKNOWN ? "p" : "b")
+                .addColumns(
+                        "typbyval bool",
+                        type -> PgTypes.getLength(type.kind()) > 0 && PgTypes.getLength(type.kind()) <= 8)
+                .addColumns(
+                        "typtype char",
+                        type -> type.kind() == TypeKind.RECORD || type.kind() == TypeKind.UNKNOWN ? "p" : "b")
                 .addColumns("typcategory char", CatalogTypes::getCategory)
-                .addColumns("typelem oid", type -> type.kind() == TypeKind.ARRAY ? type.getElementType().getOid() : 0)
+                .addColumns(
+                        "typelem oid",
+                        type -> type.kind() == TypeKind.ARRAY
+                                ? type.getElementType().getOid()
+                                : 0)
                 .addColumns("typarray oid", type -> type.kind().getArrayOid())
                 .addColumns("typcollation oid", CatalogTypes::getCollationOid)
                 .addColumns("typinput regproc", type -> CatalogTypes.getFunctionOid(type, "in"))
                 .addColumns("typoutput regproc", type -> CatalogTypes.getFunctionOid(type, "out"))
                 .addColumns("typreceive regproc", type -> CatalogTypes.getFunctionOid(type, "recv"))
                 .addColumns("typsend regproc", type -> CatalogTypes.getFunctionOid(type, "send"))
-                .addConstants("typnamespace oid", SystemSchema.PG_CATALOG.toSchema().id())
+                .addConstants(
+                        "typnamespace oid", SystemSchema.PG_CATALOG.toSchema().id())
                 .addConstants("typowner oid", Role.ADMINISTRATOR_ID)
-                .addConstants("typrelid typbasetype oid, typndims int4, typmodin typmodout typanalyze typsubscript regproc", 0)
+                .addConstants(
+                        "typrelid typbasetype oid, typndims int4, typmodin typmodout typanalyze typsubscript regproc",
+                        0)
                 .addConstants("typtypmod int4", -1)
                 .addConstants("typnotnull typispreferred bool", false)
                 .addConstants("typisdefined bool", true)
@@ -125,29 +177,38 @@ final class PgRelationTables {
     private static SystemTable<CatalogRelation> defineTableStatistics(String tableName) {
         return defineRelationList(tableName, "relname", CatalogRelation::isTable)
                 .addColumns("relid oid", CatalogRelation::oid)
-                .addColumns("n_live_tup int8", relation -> relation.getStatistics().rowCount())
+                .addColumns(
+                        "n_live_tup int8", relation -> relation.getStatistics().rowCount())
                 .addConstants("n_dead_tup int8", 0)
-                .addNulls("seq_scan seq_tup_read idx_scan idx_tup_fetch n_tup_ins n_tup_upd n_tup_del int8, last_vacuum last_autovacuum last_analyze last_autoanalyze timestamptz");
+                .addNulls(
+                        "seq_scan seq_tup_read idx_scan idx_tup_fetch n_tup_ins n_tup_upd n_tup_del int8, last_vacuum last_autovacuum last_analyze last_autoanalyze timestamptz");
     }
 
-    private static SystemTable<CatalogRelation> defineRelationList(String tableName, String nameColumn, Predicate<CatalogRelation> isListed) {
-        return SystemTable.ofRelations(tableName, 1, (catalog, _) -> catalog.streamRelations().filter(isListed))
+    private static SystemTable<CatalogRelation> defineRelationList(
+            String tableName, String nameColumn, Predicate<CatalogRelation> isListed) {
+        return SystemTable.ofRelations(
+                        tableName, 1, (catalog, _) -> catalog.streamRelations().filter(isListed))
                 .addColumns("schemaname name", relation -> relation.schema().name())
                 .addColumns(nameColumn + " name", CatalogRelation::name);
     }
 
     /** Returns entries such as "analyst=ra/owner", or null if only the owner has privileges. */
-    private static @Nullable List<String> formatGrants(CatalogView catalog, int objectId, int ownerId, Set<Privilege> ownerPrivileges) {
+    private static @Nullable List<String> formatGrants(
+            CatalogView catalog, int objectId, int ownerId, Set<Privilege> ownerPrivileges) {
         List<Grant> grants = catalog.getSnapshot().getGrants(objectId);
         if (grants.isEmpty()) {
             return null;
         }
         Map<Integer, Set<Privilege>> privilegesByGrantee = new LinkedHashMap<>();
         privilegesByGrantee.put(ownerId, EnumSet.copyOf(ownerPrivileges));
-        grants.forEach(grant -> privilegesByGrantee.computeIfAbsent(grant.granteeId(), _ -> EnumSet.noneOf(Privilege.class)).add(grant.privilege()));
+        grants.forEach(grant -> privilegesByGrantee
+                .computeIfAbsent(grant.granteeId(), _ -> EnumSet.noneOf(Privilege.class))
+                .add(grant.privilege()));
         return privilegesByGrantee.entrySet().stream()
                 .map(entry -> (entry.getKey() == Role.PUBLIC_ID ? "" : catalog.getRoleName(entry.getKey())) + "="
-                        + entry.getValue().stream().map(privilege -> String.valueOf(PRIVILEGE_LETTERS.charAt(privilege.ordinal()))).collect(Collectors.joining())
+                        + entry.getValue().stream()
+                                .map(privilege -> String.valueOf(PRIVILEGE_LETTERS.charAt(privilege.ordinal())))
+                                .collect(Collectors.joining())
                         + "/" + catalog.getRoleName(ownerId))
                 .toList();
     }

@@ -1,17 +1,18 @@
 package io.nyala.coordinator.system;
 
-import java.time.format.DateTimeFormatter;
 import io.nyala.coordinator.proto.QueryInfo;
-import java.time.ZonedDateTime;
-import java.util.Arrays;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.metadata.Role;
 import io.nyala.vector.Interval;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import io.nyala.metadata.Role;
-import io.nyala.coordinator.setting.Setting;
-import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
-import java.time.ZoneId;
+import java.util.stream.Stream;
+
 /** The relations of pg_catalog that describe the database, its roles and its settings. None shows a password. */
 final class PgServerTables {
     private static final int DATABASE_OID = 5;
@@ -22,7 +23,16 @@ final class PgServerTables {
     private PgServerTables() {}
 
     static List<SystemTable<?>> defineTables() {
-        return List.of(defineDatabase(), defineRoles(), defineUser(), defineMembers(), defineSettings(), defineAccessMethods(), defineCollations(), defineTimeZones(), defineActivity());
+        return List.of(
+                defineDatabase(),
+                defineRoles(),
+                defineUser(),
+                defineMembers(),
+                defineSettings(),
+                defineAccessMethods(),
+                defineCollations(),
+                defineTimeZones(),
+                defineActivity());
     }
 
     private static SystemTable<String> defineDatabase() {
@@ -55,7 +65,9 @@ final class PgServerTables {
     }
 
     private static SystemTable<Role> defineUser() {
-        return SystemTable.ofSmall("pg_user", catalog -> catalog.getSnapshot().getRoles().stream().filter(Role::canLogin))
+        return SystemTable.ofSmall(
+                        "pg_user",
+                        catalog -> catalog.getSnapshot().getRoles().stream().filter(Role::canLogin))
                 .addColumns("usename name", Role::name)
                 .addColumns("usesysid oid", Role::id)
                 .addColumns("usesuper bool", Role::superuser)
@@ -65,8 +77,11 @@ final class PgServerTables {
     }
 
     private static SystemTable<Membership> defineMembers() {
-        return SystemTable.ofSmall("pg_auth_members", catalog -> catalog.getSnapshot().getRoles().stream()
-                        .flatMap(role -> role.memberOfIds().stream().map(groupId -> new Membership(groupId, role.id()))))
+        return SystemTable.ofSmall(
+                        "pg_auth_members",
+                        catalog -> catalog.getSnapshot().getRoles().stream()
+                                .flatMap(role ->
+                                        role.memberOfIds().stream().map(groupId -> new Membership(groupId, role.id()))))
                 .addColumns("roleid oid", Membership::groupId)
                 .addColumns("member oid", Membership::memberId)
                 .addConstants("grantor oid", Role.ADMINISTRATOR_ID)
@@ -76,14 +91,21 @@ final class PgServerTables {
     private static SystemTable<Setting> defineSettings() {
         return SystemTable.ofSmall("pg_settings", _ -> Arrays.stream(Setting.values()))
                 .addColumns("name text", Setting::getSqlName)
-                .addLookups("setting text", (catalog, setting) -> catalog.getEnvironment().settings().getValue(setting))
+                .addLookups(
+                        "setting text",
+                        (catalog, setting) ->
+                                catalog.getEnvironment().settings().getValue(setting))
                 .addColumns("short_desc text", Setting::getDescription)
                 .addColumns("context text", setting -> setting.isReadOnly() ? "internal" : "user")
                 .addColumns("boot_val text", Setting::getDefaultValue)
-                .addLookups("reset_val text", (catalog, setting) -> catalog.getEnvironment().settings().getResetValue(setting))
+                .addLookups(
+                        "reset_val text",
+                        (catalog, setting) ->
+                                catalog.getEnvironment().settings().getResetValue(setting))
                 .addConstants("vartype text", "string")
                 .addConstants("pending_restart bool", false)
-                .addNulls("unit category extra_desc source min_val max_val sourcefile text, enumvals text[], sourceline int4");
+                .addNulls(
+                        "unit category extra_desc source min_val max_val sourcefile text, enumvals text[], sourceline int4");
     }
 
     private static SystemTable<String> defineAccessMethods() {
@@ -98,7 +120,8 @@ final class PgServerTables {
         return SystemTable.ofSmall("pg_collation", _ -> Stream.of("default"))
                 .addConstants("oid oid", CatalogTypes.DEFAULT_COLLATION_OID)
                 .addColumns("collname name", name -> name)
-                .addConstants("collnamespace oid", SystemSchema.PG_CATALOG.toSchema().id())
+                .addConstants(
+                        "collnamespace oid", SystemSchema.PG_CATALOG.toSchema().id())
                 .addConstants("collowner oid", Role.ADMINISTRATOR_ID)
                 .addConstants("collprovider char", "d")
                 .addConstants("collisdeterministic bool", true)
@@ -107,15 +130,25 @@ final class PgServerTables {
     }
 
     private static SystemTable<ZonedDateTime> defineTimeZones() {
-        return SystemTable.ofSmall("pg_timezone_names", _ -> ZoneId.getAvailableZoneIds().stream().sorted().map(name -> ZonedDateTime.now(ZoneId.of(name))))
+        return SystemTable.ofSmall(
+                        "pg_timezone_names",
+                        _ -> ZoneId.getAvailableZoneIds().stream()
+                                .sorted()
+                                .map(name -> ZonedDateTime.now(ZoneId.of(name))))
                 .addColumns("name text", time -> time.getZone().getId())
                 .addColumns("abbrev text", time -> time.format(DateTimeFormatter.ofPattern("z", Locale.US)))
-                .addColumns("utc_offset interval", time -> new Interval(0, 0, TimeUnit.SECONDS.toMicros(time.getOffset().getTotalSeconds())))
+                .addColumns(
+                        "utc_offset interval",
+                        time -> new Interval(
+                                0, 0, TimeUnit.SECONDS.toMicros(time.getOffset().getTotalSeconds())))
                 .addColumns("is_dst bool", time -> time.getZone().getRules().isDaylightSavings(time.toInstant()));
     }
 
     private static SystemTable<QueryInfo> defineActivity() {
-        return SystemTable.ofSmall("pg_stat_activity", catalog -> ClusterTables.streamQueries(catalog).filter(info -> info.getState().equals("running")))
+        return SystemTable.ofSmall(
+                        "pg_stat_activity",
+                        catalog -> ClusterTables.streamQueries(catalog)
+                                .filter(info -> info.getState().equals("running")))
                 .addConstants("datid oid", DATABASE_OID)
                 .addConstants("datname name", CatalogView.DATABASE_NAME)
                 .addColumns("usename name", QueryInfo::getUserName)
@@ -123,6 +156,7 @@ final class PgServerTables {
                 .addConstants("state text", "active")
                 .addColumns("query text", QueryInfo::getText)
                 .addConstants("backend_type text", "client backend")
-                .addNulls("pid client_port int4, usesysid oid, application_name client_addr client_hostname wait_event_type wait_event text, backend_start xact_start state_change timestamptz");
+                .addNulls(
+                        "pid client_port int4, usesysid oid, application_name client_addr client_hostname wait_event_type wait_event text, backend_start xact_start state_change timestamptz");
     }
 }

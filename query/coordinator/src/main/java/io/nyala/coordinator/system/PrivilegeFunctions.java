@@ -1,38 +1,48 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Privilege;
+import io.nyala.metadata.Role;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
 import java.util.Optional;
-import io.nyala.metadata.Privilege;
-import io.nyala.metadata.Role;
-import io.nyala.common.SqlState;
+import org.jspecify.annotations.Nullable;
+
 /** The has_..._privilege functions and pg_has_role. Users and objects are given by name or by OID. */
 record PrivilegeFunctions(CatalogView catalog) {
     /** @param arguments an optional user, the object, a column in has_column_privilege, and a list of privileges */
-    @Nullable Boolean invokeFunction(String name, List<Object> arguments) {
+    @Nullable
+    Boolean invokeFunction(String name, List<Object> arguments) {
         int objectIndex = arguments.size() - (name.equals("has_column_privilege") ? 3 : 2);
         int roleId = objectIndex == 0 ? catalog.getRole().id() : resolveRole(arguments.getFirst());
         Object object = arguments.get(objectIndex);
-        List<String> privilegeNames = Arrays.stream(((String) arguments.getLast()).split(",", -1)).map(text -> text.strip().toUpperCase(Locale.ROOT)).toList();
+        List<String> privilegeNames = Arrays.stream(((String) arguments.getLast()).split(",", -1))
+                .map(text -> text.strip().toUpperCase(Locale.ROOT))
+                .toList();
         ObjectNames names = new ObjectNames(catalog);
         MetadataSnapshot snapshot = catalog.getSnapshot();
         return switch (name) {
             case "pg_has_role" -> snapshot.hasRole(roleId, resolveRole(object));
-            case "has_database_privilege" -> privilegeNames.contains("CONNECT") || snapshot.findRole(roleId).filter(Role::superuser).isPresent();
-            case "has_schema_privilege" -> (object instanceof Long oid ? names.findSchema(oid) : Optional.of(names.getSchema((String) object)))
-                    .map(schema -> SystemSchema.findByName(schema.name()).isPresent()
-                            ? privilegeNames.contains("USAGE")
-                            : hasAnyPrivilege(roleId, schema.id(), schema.ownerId(), privilegeNames))
-                    .orElse(null);
-            default -> (object instanceof Long oid ? catalog.findAnyRelation(oid) : Optional.of(names.getRelation((String) object)))
-                    .map(relation -> relation.stored() == null
-                            ? privilegeNames.contains("SELECT")
-                            : hasAnyPrivilege(roleId, relation.oid(), relation.ownerId(), privilegeNames))
-                    .orElse(null);
+            case "has_database_privilege" ->
+                privilegeNames.contains("CONNECT")
+                        || snapshot.findRole(roleId).filter(Role::superuser).isPresent();
+            case "has_schema_privilege" ->
+                (object instanceof Long oid ? names.findSchema(oid) : Optional.of(names.getSchema((String) object)))
+                        .map(schema -> SystemSchema.findByName(schema.name()).isPresent()
+                                ? privilegeNames.contains("USAGE")
+                                : hasAnyPrivilege(roleId, schema.id(), schema.ownerId(), privilegeNames))
+                        .orElse(null);
+            default ->
+                (object instanceof Long oid
+                                ? catalog.findAnyRelation(oid)
+                                : Optional.of(names.getRelation((String) object)))
+                        .map(relation -> relation.stored() == null
+                                ? privilegeNames.contains("SELECT")
+                                : hasAnyPrivilege(roleId, relation.oid(), relation.ownerId(), privilegeNames))
+                        .orElse(null);
         };
     }
 
@@ -40,7 +50,9 @@ record PrivilegeFunctions(CatalogView catalog) {
         if (user instanceof Long oid) {
             return oid.intValue();
         }
-        return user.equals("public") ? Role.PUBLIC_ID : catalog.getRole((String) user).id();
+        return user.equals("public")
+                ? Role.PUBLIC_ID
+                : catalog.getRole((String) user).id();
     }
 
     private boolean hasAnyPrivilege(int roleId, int objectId, int ownerId, List<String> privilegeNames) {
@@ -48,10 +60,16 @@ record PrivilegeFunctions(CatalogView catalog) {
             if (name.endsWith(" WITH GRANT OPTION") || name.equals("REFERENCES") || name.equals("TRIGGER")) {
                 return catalog.getSnapshot().hasRole(roleId, ownerId);
             }
-            return catalog.getSnapshot().hasPrivilege(roleId, objectId, Arrays.stream(Privilege.values())
-                    .filter(privilege -> privilege.name().equals(name))
-                    .findFirst()
-                    .orElseThrow(() -> new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"" + name + "\"")));
+            return catalog.getSnapshot()
+                    .hasPrivilege(
+                            roleId,
+                            objectId,
+                            Arrays.stream(Privilege.values())
+                                    .filter(privilege -> privilege.name().equals(name))
+                                    .findFirst()
+                                    .orElseThrow(() -> new NyalaException(
+                                            SqlState.INVALID_PARAMETER_VALUE,
+                                            "unrecognized privilege type: \"" + name + "\"")));
         });
     }
 }

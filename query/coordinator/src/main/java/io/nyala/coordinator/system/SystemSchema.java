@@ -1,9 +1,10 @@
 package io.nyala.coordinator.system;
 
-import java.util.Arrays;
-import java.util.Optional;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
+import java.util.Arrays;
+import java.util.Optional;
+
 /** The built-in schemas, whose tables the coordinator computes. */
 public enum SystemSchema {
     PG_CATALOG("pg_catalog", 11),
@@ -19,7 +20,9 @@ public enum SystemSchema {
     }
 
     public static Optional<SystemSchema> findByName(String name) {
-        return Arrays.stream(values()).filter(schema -> schema.sqlName.equals(name)).findFirst();
+        return Arrays.stream(values())
+                .filter(schema -> schema.sqlName.equals(name))
+                .findFirst();
     }
 
     Schema toSchema() {

@@ -1,26 +1,25 @@
 package io.nyala.coordinator.system;
 
-import java.util.stream.Gatherers;
-import java.util.function.ToDoubleFunction;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.nyala.vector.Batch;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.VirtualTable;
+import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import java.util.List;
-import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
-import io.nyala.plan.PlanNode;
-import java.util.stream.Stream;
 import io.nyala.vector.TypeKind;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
-import io.nyala.plan.VirtualTable;
-import io.nyala.function.expression.Expression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The definition of a system table: a source of objects of type T, and for each column a function of such an object.
@@ -35,16 +34,22 @@ final class SystemTable<T> {
 
     @FunctionalInterface
     interface ValueGetter<T> {
-        @Nullable Object getValue(T row);
+        @Nullable
+        Object getValue(T row);
     }
 
     @FunctionalInterface
     interface ContextualGetter<T> {
-        @Nullable Object getValue(CatalogView catalog, T row);
+        @Nullable
+        Object getValue(CatalogView catalog, T row);
     }
 
     /** @param getter null if every row has constantValue */
-    private record Field<T>(String name, DataType type, @Nullable ContextualGetter<T> getter, @Nullable Object constantValue) {}
+    private record Field<T>(
+            String name,
+            DataType type,
+            @Nullable ContextualGetter<T> getter,
+            @Nullable Object constantValue) {}
 
     private final String name;
     private final RowSupplier<T> supplier;
@@ -63,7 +68,8 @@ final class SystemTable<T> {
     }
 
     static <T> SystemTable<T> ofRelations(String name, double rowsPerRelation, RowSupplier<T> supplier) {
-        return new SystemTable<>(name, snapshot -> rowsPerRelation * (snapshot.getRelations().size() + 50), supplier);
+        return new SystemTable<>(
+                name, snapshot -> rowsPerRelation * (snapshot.getRelations().size() + 50), supplier);
     }
 
     /** Defines a relation for a kind of object that does not exist here, and that clients nevertheless query. */
@@ -93,7 +99,10 @@ final class SystemTable<T> {
     }
 
     List<Column> getColumns() {
-        return IntStream.range(0, fields.size()).mapToObj(index -> new Column(index + 1, fields.get(index).name(), fields.get(index).type(), false)).toList();
+        return IntStream.range(0, fields.size())
+                .mapToObj(index -> new Column(
+                        index + 1, fields.get(index).name(), fields.get(index).type(), false))
+                .toList();
     }
 
     VirtualTable bindTo(CatalogView catalog) {
@@ -122,17 +131,23 @@ final class SystemTable<T> {
             public Iterator<Batch> readBatches(PlanNode.VirtualScan scan) {
                 return supplier.streamRows(catalog, new ScanRestrictions(scan))
                         .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
-                        .map(rows -> new Batch(scan.columnIndexes().stream().map(index -> buildVector(catalog, fields.get(index), rows)).toArray(Vector[]::new), rows.size()))
+                        .map(rows -> new Batch(
+                                scan.columnIndexes().stream()
+                                        .map(index -> buildVector(catalog, fields.get(index), rows))
+                                        .toArray(Vector[]::new),
+                                rows.size()))
                         .iterator();
             }
         };
     }
 
-    private SystemTable<T> addFields(String declarations, @Nullable ContextualGetter<T> getter, @Nullable Object constantValue) {
+    private SystemTable<T> addFields(
+            String declarations, @Nullable ContextualGetter<T> getter, @Nullable Object constantValue) {
         for (String declaration : declarations.split(",", -1)) {
             List<String> words = List.of(declaration.strip().split(" ", -1));
             DataType type = parseType(words.getLast());
-            words.subList(0, words.size() - 1).forEach(fieldName -> fields.add(new Field<>(fieldName, type, getter, constantValue)));
+            words.subList(0, words.size() - 1)
+                    .forEach(fieldName -> fields.add(new Field<>(fieldName, type, getter, constantValue)));
         }
         return this;
     }
@@ -141,7 +156,10 @@ final class SystemTable<T> {
         if (typeName.endsWith("[]")) {
             return DataType.ofArray(parseType(typeName.substring(0, typeName.length() - 2)));
         }
-        return DataType.of(Arrays.stream(TypeKind.values()).filter(kind -> kind.getCatalogName().equals(typeName)).findFirst().orElseThrow());
+        return DataType.of(Arrays.stream(TypeKind.values())
+                .filter(kind -> kind.getCatalogName().equals(typeName))
+                .findFirst()
+                .orElseThrow());
     }
 
     private static <T> Vector buildVector(CatalogView catalog, Field<T> field, List<T> rows) {

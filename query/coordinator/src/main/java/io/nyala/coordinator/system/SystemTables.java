@@ -1,10 +1,11 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.Schema;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.nyala.metadata.Schema;
+
 /** The registry of all system tables. It is built when a statement first names a relation. */
 final class SystemTables {
     private static final int FIRST_OID = 12_000;
@@ -12,7 +13,8 @@ final class SystemTables {
     private record Entry(SystemTable<?> table, CatalogRelation relation) {}
 
     private static final Map<List<String>, Entry> ENTRIES = createEntries();
-    private static final List<CatalogRelation> RELATIONS = ENTRIES.values().stream().map(Entry::relation).toList();
+    private static final List<CatalogRelation> RELATIONS =
+            ENTRIES.values().stream().map(Entry::relation).toList();
 
     private SystemTables() {}
 
@@ -38,10 +40,12 @@ final class SystemTables {
         return entries;
     }
 
-    private static void addEntries(Map<List<String>, Entry> entries, SystemSchema systemSchema, List<SystemTable<?>> tables) {
+    private static void addEntries(
+            Map<List<String>, Entry> entries, SystemSchema systemSchema, List<SystemTable<?>> tables) {
         Schema schema = systemSchema.toSchema();
         for (SystemTable<?> table : tables) {
-            CatalogRelation relation = new CatalogRelation(FIRST_OID + entries.size(), schema, table.getName(), schema.ownerId(), table.getColumns(), null);
+            CatalogRelation relation = new CatalogRelation(
+                    FIRST_OID + entries.size(), schema, table.getName(), schema.ownerId(), table.getColumns(), null);
             entries.put(List.of(schema.name(), table.getName()), new Entry(table, relation));
         }
     }
