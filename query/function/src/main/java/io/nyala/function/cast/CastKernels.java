@@ -27,7 +27,7 @@ public final class CastKernels {
         DataType source = cast.operand().type();
         DataType target = cast.type();
         ScalarKernel boxedKernel = new RowKernel(
-                new CallSite(List.of(cast.operand()), target, context),
+                new CallSite("cast", List.of(cast.operand()), target, context),
                 true,
                 row -> ValueCasts.castValue(row.getValue(0), source, target, cast.isExplicit(), context));
         if (Decimals.isFixedPoint(source) && Decimals.isFixedPoint(target)) {

@@ -3,8 +3,11 @@ package io.nyala.function.datetime;
 import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 
 import io.nyala.common.NyalaException;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +52,12 @@ public final class ZoneNames {
             throw new NyalaException(INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
         }
         return zone;
+    }
+
+    /** Returns the abbreviation of zone at an instant, or its offset if it has none. */
+    public static String getAbbreviation(TimeZone zone, long utcMicros) {
+        Instant instant = Instant.EPOCH.plus(utcMicros, ChronoUnit.MICROS);
+        return DateTimeFormatter.ofPattern("zzz", Locale.US).format(instant.atZone(zone.getId()));
     }
 
     /** name is in lower case. A POSIX offset, such as utc+3, counts westward. */

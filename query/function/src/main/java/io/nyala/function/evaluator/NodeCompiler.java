@@ -162,7 +162,8 @@ final class NodeCompiler {
 
     private ValueNode compileCall(Call call) {
         Declaration declaration = FunctionCatalog.getDeclaration(call);
-        ScalarKernel kernel = declaration.createKernel(new CallSite(call.arguments(), call.type(), context));
+        ScalarKernel kernel =
+                declaration.createKernel(new CallSite(call.name(), call.arguments(), call.type(), context));
         return new CallNode(kernel, compileOperands(call.arguments()), declaration.isVolatile());
     }
 

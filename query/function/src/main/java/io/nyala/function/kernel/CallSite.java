@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What is known about a call when it is compiled. */
-public record CallSite(List<Expression> arguments, DataType resultType, EvaluationContext context) {
+public record CallSite(String name, List<Expression> arguments, DataType resultType, EvaluationContext context) {
     public static List<DataType> getTypes(List<? extends Expression> expressions) {
         List<DataType> types = new ArrayList<>(expressions.size());
         for (Expression expression : expressions) {

@@ -10,6 +10,8 @@ import io.nyala.vector.LongVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.PhysicalType;
 import io.nyala.vector.Vector;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Vector operations that many kernels share. */
@@ -56,6 +58,15 @@ public final class Vectors {
         return type.getPhysicalType() == PhysicalType.LONG
                 ? new LongVector(values, nulls, rowCount)
                 : new Int128Vector(values, null, nulls, rowCount);
+    }
+
+    /** Returns the boxed values of vector, with null for NULL. */
+    public static List<Object> listValues(Vector vector, DataType type) {
+        List<Object> values = new ArrayList<>(vector.size());
+        for (int row = 0; row < vector.size(); row++) {
+            values.add(vector.getValue(type, row));
+        }
+        return values;
     }
 
     /** Returns the first rowCount rows of vector without copying. */

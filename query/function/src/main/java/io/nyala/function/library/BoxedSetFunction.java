@@ -14,7 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 
-/** A strict set-returning function that iterates over boxed rows. A row of several columns is a List. */
+/** A set-returning function on boxed values. If isStrict, a NULL argument gives no rows. A row of several columns is a List. */
 record BoxedSetFunction(
         List<DataType> argumentTypes,
         List<String> outputNames,
@@ -50,7 +50,7 @@ record BoxedSetFunction(
             values[index] = arguments[index].gatherRows(new int[] {row}, 1).toFlat();
             literals.add(new Literal(null, argumentTypes.get(index)));
         }
-        Row call = new Row(new CallSite(literals, outputTypes.getFirst(), context));
+        Row call = new Row(new CallSite(outputNames.getFirst(), literals, outputTypes.getFirst(), context));
         call.setPosition(values, 0);
         Iterator<?> rows = generator.apply(call);
         return (outputs, maxRowCount) -> {

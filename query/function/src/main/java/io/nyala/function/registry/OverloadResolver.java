@@ -34,8 +34,7 @@ public final class OverloadResolver {
         }
         if (isOperator && types.size() == 2 && isUnknown(types.get(0)) != isUnknown(types.get(1))) {
             DataType knownType = types.get(isUnknown(types.get(0)) ? 1 : 0);
-            candidates =
-                    keepBest(candidates, overload -> countMatches(overload, List.of(knownType, knownType), false) / 2);
+            candidates = keepBest(candidates, overload -> takesTwice(overload, knownType) ? 1 : 0);
         }
         candidates = keepBest(candidates, overload -> countMatches(overload, types, false));
         candidates = keepBest(candidates, overload -> countMatches(overload, types, true));
@@ -116,6 +115,13 @@ public final class OverloadResolver {
         }
         DataType type = CommonTypes.findCommonType(elements);
         return type != null && hasArrayParameter && type.kind() == TypeKind.ARRAY ? null : type;
+    }
+
+    /** An UNKNOWN operand is first assumed to have the type of the other operand. */
+    private static boolean takesTwice(Overload operator, DataType type) {
+        return operator.parameters().stream()
+                .allMatch(parameter -> parameter.matchesExactly(type)
+                        || (parameter.form() == TypePattern.Form.ARRAY && parameter.matchesType(type)));
     }
 
     private static int countMatches(Overload overload, List<DataType> types, boolean countsPreferredTypes) {

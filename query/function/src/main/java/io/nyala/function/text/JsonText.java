@@ -1,19 +1,114 @@
 package io.nyala.function.text;
 
+import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
+import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 import static io.nyala.common.SqlState.INVALID_TEXT_REPRESENTATION;
 
 import io.nyala.common.NyalaException;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.kernel.ValueLimits;
+import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 
-/** Reads values of type json, which are held as their original text. */
+/** Reads and builds values of type json, which are held as their original text. */
 public final class JsonText {
     private static final JsonFactory FACTORY = new JsonFactory();
 
     private JsonText() {}
+
+    /** A member of an object, or an element of an array, whose key is then its index. */
+    public record Member(String key, String json) {}
+
+    /** Returns object, array, string, number, boolean or null. */
+    public static String getTypeName(String json) {
+        return switch (json.strip().charAt(0)) {
+            case '{' -> "object";
+            case '[' -> "array";
+            case '"' -> "string";
+            case 't', 'f' -> "boolean";
+            case 'n' -> "null";
+            default -> "number";
+        };
+    }
+
+    /** Returns the members of an object or an array, and none for any other value. */
+    public static List<Member> listMembers(String json) {
+        List<Member> members = new ArrayList<>();
+        try (JsonParser parser = createParser(json)) {
+            boolean isContainer = parser.nextToken().isStructStart();
+            while (isContainer && !parser.nextValue().isStructEnd()) {
+                String key = Objects.requireNonNullElse(parser.currentName(), Integer.toString(members.size()));
+                int start = (int) parser.currentTokenLocation().getCharOffset();
+                boolean isDelimited =
+                        parser.currentToken().isStructStart() || parser.currentToken() == JsonToken.VALUE_STRING;
+                parser.skipChildren().finishToken();
+                members.add(new Member(
+                        key,
+                        json.substring(
+                                start,
+                                isDelimited
+                                        ? (int) parser.currentLocation().getCharOffset()
+                                        : start + parser.getStringLength())));
+            }
+        }
+        return members;
+    }
+
+    /** Returns the content of a string, null for the JSON null, and json itself for any other value. */
+    public static @Nullable String convertToText(String json) {
+        try (JsonParser parser = createParser(json)) {
+            return switch (parser.nextToken()) {
+                case VALUE_STRING -> parser.getString();
+                case VALUE_NULL -> null;
+                default -> json.strip();
+            };
+        }
+    }
+
+    /** Converts a boxed SQL value, as to_json does. */
+    public static String formatValue(DataType type, @Nullable Object value, EvaluationContext context) {
+        if (value == null || value instanceof Boolean || type.kind() == TypeKind.JSON) {
+            return String.valueOf(value);
+        }
+        if (type.kind() == TypeKind.RECORD) {
+            throw new NyalaException(FEATURE_NOT_SUPPORTED, "converting a record to json is not supported")
+                    .withHint("Use json_build_object.");
+        }
+        if (value instanceof List<?> elements) {
+            return elements.stream()
+                    .map(element -> formatValue(type.getElementType(), element, context))
+                    .collect(Collectors.joining(",", "[", "]"));
+        }
+        String text = ValueText.formatValue(type, value, context);
+        return switch (type.kind()) {
+            case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
+                value instanceof Double number && !Double.isFinite(number) ? quoteString(text) : text;
+            case TIMESTAMP, TIMESTAMPTZ ->
+                quoteString(text.replaceFirst(" ", "T").replaceFirst("(T.*[+-]\\d\\d)( BC)?$", "$1:00$2"));
+            default -> quoteString(text);
+        };
+    }
+
+    /** Converts a boxed SQL value to the key of an object. */
+    public static String formatKey(DataType type, @Nullable Object value, EvaluationContext context) {
+        if (value == null || value instanceof List<?> || type.kind() == TypeKind.JSON) {
+            throw new NyalaException(
+                    INVALID_PARAMETER_VALUE, "the key of a JSON object must be a scalar other than NULL");
+        }
+        String json = formatValue(type, value, context);
+        return json.startsWith("\"") ? json : '"' + json + '"';
+    }
 
     /** Returns text if it is exactly one JSON value. */
     static String validateJson(String text) {
@@ -26,6 +121,23 @@ public final class JsonText {
                     INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json: " + e.getOriginalMessage(), e);
         }
         throw ValueText.createSyntaxError(TypeKind.JSON, text);
+    }
+
+    private static String quoteString(String text) {
+        StringBuilder output = new StringBuilder("\"");
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            int escapeIndex = "\"\\\b\f\n\r\t".indexOf(character);
+            if (escapeIndex >= 0) {
+                output.append('\\').append("\"\\bfnrt".charAt(escapeIndex));
+            } else if (character < ' ') {
+                output.append("\\u").append(HexFormat.of().toHexDigits(character));
+            } else {
+                output.append(character);
+            }
+        }
+        ValueLimits.checkTextLength(output.length());
+        return output.append('"').toString();
     }
 
     private static JsonParser createParser(String text) {

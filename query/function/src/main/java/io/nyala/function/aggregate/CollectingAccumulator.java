@@ -1,0 +1,203 @@
+package io.nyala.function.aggregate;
+
+import io.nyala.function.Accumulator;
+import io.nyala.function.AggregateFunction;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.kernel.Vectors;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.ObjectVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps every input row, in order, for aggregates that need all values of a group. The leading arguments are
+ * collected. The others are parameters that are equal within a group, so one value of each is kept. A state is one
+ * array per collected argument, followed by the parameters.
+ */
+public final class CollectingAccumulator implements Accumulator {
+    /** Computes the result of a group with at least one row. */
+    @FunctionalInterface
+    public interface Finisher {
+        /** columns holds the collected arguments, and parameters the boxed values of the others. */
+        @Nullable
+        Object computeResult(FlatVector[] columns, List<Object> parameters, EvaluationContext context);
+    }
+
+    /** @param skipsNulls whether a row is ignored if its first argument is NULL */
+    public record Definition(
+            List<DataType> argumentTypes,
+            int collectedCount,
+            boolean skipsNulls,
+            DataType resultType,
+            Finisher finisher)
+            implements AggregateFunction {
+        @Override
+        public DataType getResultType() {
+            return resultType;
+        }
+
+        @Override
+        public List<DataType> getStateTypes() {
+            return IntStream.range(0, argumentTypes.size())
+                    .mapToObj(index -> index < collectedCount
+                            ? DataType.ofArray(argumentTypes.get(index))
+                            : argumentTypes.get(index))
+                    .toList();
+        }
+
+        @Override
+        public Accumulator createAccumulator(EvaluationContext context) {
+            return new CollectingAccumulator(this, context);
+        }
+    }
+
+    private final Definition definition;
+    private final EvaluationContext context;
+    private final List<VectorBuilder> columns = new ArrayList<>();
+    private final List<Accumulator> parameters = new ArrayList<>();
+    /** The rows of a group form a linked list from its last row. */
+    private int[] previousRows = new int[0];
+
+    private int[] lastRows = new int[0];
+    private int[] rowCounts = new int[0];
+
+    private CollectingAccumulator(Definition definition, EvaluationContext context) {
+        this.definition = definition;
+        this.context = context;
+        for (DataType type : definition.argumentTypes) {
+            if (columns.size() < definition.collectedCount) {
+                columns.add(VectorBuilder.create(type, 0));
+            } else {
+                parameters.add(new ChosenValueAccumulator(type, 0));
+            }
+        }
+    }
+
+    @Override
+    public void addRows(int @Nullable [] groupIds, int groupCount, Vector[] arguments, int rowCount) {
+        addParameters(groupIds, groupCount, arguments, rowCount);
+        int[] rows = Arrays.copyOf(RowRanges.getSequence(rowCount), rowCount);
+        int keptCount = definition.skipsNulls && Vectors.canHaveNulls(arguments[0])
+                ? Vectors.removeNulls(arguments[0].toFlat().nulls(), rows, rowCount)
+                : rowCount;
+        int firstRow = columns.getFirst().size();
+        for (int index = 0; index < columns.size(); index++) {
+            columns.get(index).appendRows(arguments[index], rows, keptCount);
+        }
+        for (int index = 0; index < keptCount; index++) {
+            linkRow(StrictAccumulator.getGroup(groupIds, rows[index]), firstRow + index);
+        }
+    }
+
+    @Override
+    public void mergeStates(int @Nullable [] groupIds, int groupCount, Vector[] states, int rowCount) {
+        addParameters(groupIds, groupCount, states, rowCount);
+        List<DataType> stateTypes = definition.getStateTypes();
+        for (int row = 0; row < rowCount; row++) {
+            int firstRow = columns.getFirst().size();
+            for (int index = 0; index < columns.size(); index++) {
+                if (states[index].getValue(stateTypes.get(index), row) instanceof List<?> values) {
+                    values.forEach(columns.get(index)::appendValue);
+                }
+            }
+            for (int newRow = firstRow; newRow < columns.getFirst().size(); newRow++) {
+                linkRow(StrictAccumulator.getGroup(groupIds, row), newRow);
+            }
+        }
+    }
+
+    @Override
+    public Vector[] getStates(int firstGroup, int groupCount) {
+        reserveGroups(firstGroup + groupCount);
+        Object[][] lists = new Object[columns.size()][groupCount];
+        for (int index = 0; index < groupCount; index++) {
+            FlatVector[] values = gatherGroup(firstGroup + index);
+            for (int column = 0; column < values.length; column++) {
+                lists[column][index] = Vectors.listValues(values[column], definition.argumentTypes.get(column));
+            }
+        }
+        return Stream.concat(
+                        Arrays.stream(lists).map(values -> new ObjectVector(values, null, groupCount)),
+                        parameters.stream().map(parameter -> parameter.getResults(firstGroup, groupCount)))
+                .toArray(Vector[]::new);
+    }
+
+    @Override
+    public Vector getResults(int firstGroup, int groupCount) {
+        reserveGroups(firstGroup + groupCount);
+        Batch parameterValues = new Batch(
+                parameters.stream()
+                        .map(parameter -> parameter.getResults(firstGroup, groupCount))
+                        .toArray(Vector[]::new),
+                groupCount);
+        List<DataType> parameterTypes =
+                definition.argumentTypes.subList(columns.size(), definition.argumentTypes.size());
+        VectorBuilder results = VectorBuilder.create(definition.resultType, groupCount);
+        for (int index = 0; index < groupCount; index++) {
+            results.appendValue(
+                    rowCounts[firstGroup + index] == 0
+                            ? null
+                            : definition.finisher.computeResult(
+                                    gatherGroup(firstGroup + index),
+                                    parameterValues.getRow(parameterTypes, index),
+                                    context));
+        }
+        return results.build();
+    }
+
+    /** Counts the values three times, to cover the copies that getStates and getResults make. */
+    @Override
+    public long getRetainedBytes() {
+        return 4L * previousRows.length
+                + 8L * lastRows.length
+                + 3
+                        * columns.stream()
+                                .mapToLong(VectorBuilder::getRetainedBytes)
+                                .sum()
+                + parameters.stream().mapToLong(Accumulator::getRetainedBytes).sum();
+    }
+
+    private void addParameters(int @Nullable [] groupIds, int groupCount, Vector[] vectors, int rowCount) {
+        reserveGroups(groupCount);
+        for (int index = 0; index < parameters.size(); index++) {
+            parameters
+                    .get(index)
+                    .addRows(groupIds, groupCount, new Vector[] {vectors[columns.size() + index]}, rowCount);
+        }
+    }
+
+    private void linkRow(int group, int row) {
+        if (row >= previousRows.length) {
+            previousRows = Arrays.copyOf(previousRows, row + row / 2 + 16);
+        }
+        previousRows[row] = lastRows[group];
+        lastRows[group] = row;
+        rowCounts[group]++;
+    }
+
+    private FlatVector[] gatherGroup(int group) {
+        int[] rows = new int[rowCounts[group]];
+        for (int index = rows.length - 1, row = lastRows[group]; index >= 0; index--, row = previousRows[row]) {
+            rows[index] = row;
+        }
+        FlatVector[] values = new FlatVector[columns.size()];
+        Arrays.setAll(values, column -> columns.get(column).build().gatherRows(rows, rows.length));
+        return values;
+    }
+
+    private void reserveGroups(int groupCount) {
+        if (groupCount > lastRows.length) {
+            lastRows = Arrays.copyOf(lastRows, Math.max(groupCount, 2 * lastRows.length));
+            rowCounts = Arrays.copyOf(rowCounts, lastRows.length);
+        }
+    }
+}

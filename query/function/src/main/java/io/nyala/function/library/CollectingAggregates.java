@@ -1,0 +1,84 @@
+package io.nyala.function.library;
+
+import io.nyala.function.aggregate.CollectingAccumulator.Definition;
+import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.kernel.ValueLimits;
+import io.nyala.function.kernel.Vectors;
+import io.nyala.function.registry.Declarations;
+import io.nyala.function.text.JsonText;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.TypeKind;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Aggregates whose result holds all input values, in input order. */
+final class CollectingAggregates {
+    static final Declarations FUNCTIONS = new Declarations();
+
+    private static final DataType JSON = DataType.of(TypeKind.JSON);
+
+    static {
+        FUNCTIONS
+                .declare("array_agg(T) T[]", "An array of the values, including NULL.")
+                .bindAggregate(types ->
+                        new Definition(types, 1, false, CommonTypes.getArrayType(types.getFirst()), (columns, _, _) -> {
+                            ValueLimits.checkArrayLength(columns[0].size());
+                            return Vectors.listValues(columns[0], types.getFirst());
+                        }));
+        FUNCTIONS
+                .declare(
+                        "string_agg(text, text) text",
+                        "Concatenates the values that are not NULL, with a delimiter before each but the first.")
+                .bindAggregate(types -> new Definition(
+                        types,
+                        2,
+                        true,
+                        DataType.TEXT,
+                        (columns, _, _) -> joinRows(columns, "", row -> {
+                            String delimiter =
+                                    row == 0 || columns[1].isNull(row) ? "" : ((BytesVector) columns[1]).getString(row);
+                            return delimiter + ((BytesVector) columns[0]).getString(row);
+                        })));
+        FUNCTIONS
+                .declare("json_agg(any) json", "A JSON array of the values, including NULL.")
+                .bindAggregate(types -> new Definition(
+                        types,
+                        1,
+                        false,
+                        JSON,
+                        (columns, _, context) -> "["
+                                + joinRows(columns, ", ", row -> {
+                                    Object value = columns[0].getValue(types.getFirst(), row);
+                                    return (row > 0 && value instanceof List<?> ? "\n " : "")
+                                            + JsonText.formatValue(types.getFirst(), value, context);
+                                })
+                                + "]"));
+        FUNCTIONS
+                .declare("json_object_agg(any, any) json", "A JSON object of the keys and values.")
+                .bindAggregate(types -> new Definition(
+                        types,
+                        2,
+                        false,
+                        JSON,
+                        (columns, _, context) -> "{ "
+                                + joinRows(
+                                        columns,
+                                        ", ",
+                                        row -> JsonText.formatKey(
+                                                        types.get(0), columns[0].getValue(types.get(0), row), context)
+                                                + " : "
+                                                + JsonText.formatValue(
+                                                        types.get(1), columns[1].getValue(types.get(1), row), context))
+                                + " }"));
+    }
+
+    private CollectingAggregates() {}
+
+    private static String joinRows(FlatVector[] columns, String separator, IntFunction<String> formatter) {
+        return TextFunctions.joinTexts(
+                separator, IntStream.range(0, columns[0].size()).mapToObj(formatter));
+    }
+}

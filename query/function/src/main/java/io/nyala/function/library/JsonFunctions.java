@@ -1,0 +1,151 @@
+package io.nyala.function.library;
+
+import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.kernel.Row;
+import io.nyala.function.registry.Declarations;
+import io.nyala.function.text.JsonText;
+import io.nyala.function.text.JsonText.Member;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Building JSON values and reading their members. */
+final class JsonFunctions {
+    static final Declarations FUNCTIONS = new Declarations();
+
+    private static final DataType JSON = DataType.of(TypeKind.JSON);
+
+    static {
+        declareBuilders();
+        declareAccessors();
+        FUNCTIONS
+                .declare("json_typeof(json) text", "object, array, string, number, boolean or null.")
+                .evaluateRows(row -> JsonText.getTypeName(row.getString(0)));
+        FUNCTIONS
+                .declare("json_array_length(json) int4", "The number of elements.")
+                .evaluateRows(row -> listMembers(row, "array").size());
+        FUNCTIONS
+                .declare("json_array_elements(json) json", "One row per element.")
+                .bindSetFunction(BoxedSetFunction.createFactory(
+                        "value",
+                        _ -> JSON,
+                        row -> listMembers(row, "array").stream()
+                                .map(Member::json)
+                                .iterator()));
+        FUNCTIONS
+                .declare("json_array_elements_text(json) text", "One row per element, as text.")
+                .bindSetFunction(BoxedSetFunction.createFactory(
+                        "value",
+                        _ -> DataType.TEXT,
+                        row -> listMembers(row, "array").stream()
+                                .map(member -> convertToText(member.json()))
+                                .iterator()));
+        FUNCTIONS
+                .declare("json_object_keys(json) text", "One row per key.")
+                .bindSetFunction(BoxedSetFunction.createFactory(
+                        "json_object_keys",
+                        _ -> DataType.TEXT,
+                        row -> listMembers(row, "object").stream()
+                                .map(Member::key)
+                                .iterator()));
+    }
+
+    private JsonFunctions() {}
+
+    private static void declareBuilders() {
+        FUNCTIONS.declare("to_json(any) json", "The value as JSON.").evaluateRows(row -> formatArgument(row, 0));
+        FUNCTIONS.declare("array_to_json(T[]) json", "The array as JSON.").evaluateRows(row -> formatArgument(row, 0));
+        FUNCTIONS
+                .declare("json_build_array(any...?) json", "An array of the arguments.")
+                .acceptNulls()
+                .evaluateRows(row -> "["
+                        + TextFunctions.joinTexts(
+                                ", ", IntStream.range(0, row.getCount()).mapToObj(index -> formatArgument(row, index)))
+                        + "]");
+        FUNCTIONS
+                .declare("json_build_object(any...?) json", "An object of alternating keys and values.")
+                .acceptNulls()
+                .evaluateRows(row -> {
+                    if (row.getCount() % 2 != 0) {
+                        throw new NyalaException(
+                                INVALID_PARAMETER_VALUE, "argument list must have even number of elements");
+                    }
+                    Stream<String> members = IntStream.range(0, row.getCount() / 2)
+                            .mapToObj(pair ->
+                                    JsonText.formatKey(row.getType(2 * pair), row.findValue(2 * pair), row.getContext())
+                                            + " : " + formatArgument(row, 2 * pair + 1));
+                    return "{" + TextFunctions.joinTexts(", ", members) + "}";
+                });
+    }
+
+    private static void declareAccessors() {
+        FUNCTIONS
+                .declare("->(json, N) json for text int4", "The member with a key, or the element at an index from 0.")
+                .evaluateRows(JsonFunctions::findMember);
+        FUNCTIONS
+                .declare("->>(json, N) text for text int4", "As ->, as text.")
+                .evaluateRows(row -> convertToText(findMember(row)));
+        FUNCTIONS
+                .declare("#>(json, text[]) json", "The value at a path of keys and indexes.")
+                .evaluateRows(row -> followPath(row, row.getList(1)));
+        FUNCTIONS
+                .declare("#>>(json, text[]) text", "As #>, as text.")
+                .evaluateRows(row -> convertToText(followPath(row, row.getList(1))));
+        FUNCTIONS
+                .declare("json_extract_path(json, text...) json", "The value at a path of keys and indexes.")
+                .evaluateRows(row -> followPath(row, row.getValues().subList(1, row.getCount())));
+        FUNCTIONS
+                .declare("json_extract_path_text(json, text...) text", "As json_extract_path, as text.")
+                .evaluateRows(row ->
+                        convertToText(followPath(row, row.getValues().subList(1, row.getCount()))));
+    }
+
+    private static String formatArgument(Row row, int index) {
+        return JsonText.formatValue(row.getType(index), row.findValue(index), row.getContext());
+    }
+
+    private static @Nullable String convertToText(@Nullable String json) {
+        return json == null ? null : JsonText.convertToText(json);
+    }
+
+    private static List<Member> listMembers(Row row, String expectedType) {
+        String type = JsonText.getTypeName(row.getString(0));
+        if (!type.equals(expectedType)) {
+            throw new NyalaException(
+                    INVALID_PARAMETER_VALUE, "expected a JSON " + expectedType + ", but the value's type is " + type);
+        }
+        return JsonText.listMembers(row.getString(0));
+    }
+
+    private static @Nullable String findMember(Row row) {
+        String expectedType = row.getType(1).kind() == TypeKind.TEXT ? "object" : "array";
+        return JsonText.getTypeName(row.getString(0)).equals(expectedType)
+                ? followPath(row, List.of(row.formatValue(1)))
+                : null;
+    }
+
+    /** The last of equal keys wins. A negative index counts from the end. */
+    private static @Nullable String followPath(Row row, List<?> path) {
+        String json = row.getString(0).strip();
+        for (Object step : path) {
+            List<Member> members = JsonText.listMembers(json);
+            Object key = json.startsWith("[") && step instanceof String text && text.matches("-\\d{1,9}")
+                    ? Integer.toString(members.size() + Integer.parseInt(text))
+                    : step;
+            json = members.reversed().stream()
+                    .filter(member -> member.key().equals(key))
+                    .map(Member::json)
+                    .findFirst()
+                    .orElse(null);
+            if (json == null) {
+                return null;
+            }
+        }
+        return json;
+    }
+}

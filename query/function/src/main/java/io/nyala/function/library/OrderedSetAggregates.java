@@ -1,0 +1,150 @@
+package io.nyala.function.library;
+
+import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.AggregateFunction;
+import io.nyala.function.aggregate.CollectingAccumulator.Definition;
+import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.datetime.Intervals;
+import io.nyala.function.kernel.ComparisonKernels;
+import io.nyala.function.kernel.Vectors;
+import io.nyala.function.registry.Declarations;
+import io.nyala.vector.DataType;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Interval;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.Values;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregates that take WITHIN GROUP (ORDER BY value). They sort each group's values themselves. */
+final class OrderedSetAggregates {
+    static final Declarations FUNCTIONS = new Declarations();
+
+    static {
+        FUNCTIONS
+                .declare(
+                        "percentile_cont(N, bool, float8) N for float8 interval",
+                        "The value at a fraction of the order, interpolated between neighbors.")
+                .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::interpolateValue));
+        FUNCTIONS
+                .declare(
+                        "percentile_cont(N, bool, float8[]) N[] for float8 interval",
+                        "The same for each fraction of an array.")
+                .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::interpolateValue));
+        FUNCTIONS
+                .declare("percentile_disc(T, bool, float8) T", "The first value at or after a fraction of the order.")
+                .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::selectValue));
+        FUNCTIONS
+                .declare("percentile_disc(T, bool, float8[]) T[]", "The same for each fraction of an array.")
+                .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::selectValue));
+        FUNCTIONS
+                .declare("mode(T, bool) T", "The most frequent value, and the first in the order among several.")
+                .bindOrderedSetAggregate(types -> new Definition(
+                        types,
+                        1,
+                        true,
+                        types.getFirst(),
+                        (columns, parameters, _) -> findMode(sortValues(columns[0], types.getFirst(), parameters))));
+    }
+
+    private OrderedSetAggregates() {}
+
+    static double checkFraction(double fraction) {
+        if (!(fraction >= 0 && fraction <= 1)) {
+            throw new NyalaException(
+                    NUMERIC_VALUE_OUT_OF_RANGE, "percentile value " + fraction + " is not between 0 and 1");
+        }
+        return fraction;
+    }
+
+    /** The values of a group by their rank in the requested order. */
+    private record SortedValues(FlatVector ascendingValues, DataType type, boolean isDescending) {
+        int getCount() {
+            return ascendingValues.size();
+        }
+
+        Object getValue(int rank) {
+            return requireNonNull(ascendingValues.getValue(type, isDescending ? getCount() - 1 - rank : rank));
+        }
+    }
+
+    private static AggregateFunction createPercentile(
+            List<DataType> types, BiFunction<SortedValues, Double, Object> selector) {
+        DataType type = types.getFirst();
+        return new Definition(
+                types,
+                1,
+                true,
+                types.getLast().kind() == TypeKind.ARRAY ? CommonTypes.getArrayType(type) : type,
+                (columns, parameters, _) -> {
+                    SortedValues values = sortValues(columns[0], type, parameters);
+                    UnaryOperator<@Nullable Object> finder = fraction ->
+                            fraction == null ? null : selector.apply(values, checkFraction((Double) fraction));
+                    return parameters.getLast() instanceof List<?> fractions
+                            ? fractions.stream().map(finder).toList()
+                            : finder.apply(parameters.getLast());
+                });
+    }
+
+    /** values is a private copy, so primitives are sorted in their array. */
+    private static SortedValues sortValues(FlatVector values, DataType type, List<Object> parameters) {
+        FlatVector sortedValues = values;
+        long[] longs = Vectors.findLongs(values);
+        if (longs != null) {
+            Arrays.sort(longs);
+        } else if (values instanceof DoubleVector doubles) {
+            Arrays.sort(doubles.values());
+        } else {
+            int[] rows = IntStream.range(0, values.size()).toArray();
+            IntArrays.mergeSort(rows, (left, right) -> ComparisonKernels.compareRows(values, left, values, right));
+            sortedValues = values.gatherRows(rows, rows.length);
+        }
+        return new SortedValues(sortedValues, type, parameters.getFirst().equals(true));
+    }
+
+    private static Object selectValue(SortedValues values, double fraction) {
+        return values.getValue(Math.max(0, (int) Math.ceil(fraction * values.getCount()) - 1));
+    }
+
+    private static Object interpolateValue(SortedValues values, double fraction) {
+        double position = fraction * (values.getCount() - 1);
+        Object lower = values.getValue((int) position);
+        double proportion = position - Math.floor(position);
+        if (proportion == 0) {
+            return lower;
+        }
+        Object upper = values.getValue((int) position + 1);
+        if (lower instanceof Interval start) {
+            return Intervals.addIntervals(
+                    start,
+                    Intervals.multiplyInterval(
+                            Intervals.addIntervals((Interval) upper, Intervals.negateInterval(start)), proportion));
+        }
+        return (Double) lower + proportion * ((Double) upper - (Double) lower);
+    }
+
+    private static Object findMode(SortedValues values) {
+        int modeStart = 0;
+        int modeLength = 0;
+        for (int start = 0, end = 0; start < values.getCount(); start = end) {
+            Object value = values.getValue(start);
+            while (end < values.getCount() && Values.compareValues(value, values.getValue(end)) == 0) {
+                end++;
+            }
+            if (end - start > modeLength) {
+                modeStart = start;
+                modeLength = end - start;
+            }
+        }
+        return values.getValue(modeStart);
+    }
+}

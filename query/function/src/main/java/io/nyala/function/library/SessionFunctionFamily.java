@@ -1,0 +1,153 @@
+package io.nyala.function.library;
+
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.Row;
+import io.nyala.function.kernel.RowKernel;
+import io.nyala.function.registry.Declaration;
+import io.nyala.function.registry.Declarations;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that SessionFunctions implements, and catalog functions whose result is a constant in this system. */
+final class SessionFunctionFamily {
+    static final Declarations FUNCTIONS = new Declarations();
+
+    static {
+        declareSessionState();
+        declareCatalogLookups();
+        declarePrivileges();
+        declareConstants();
+        FUNCTIONS
+                .declare("pg_typeof(anycomparable) regtype", "The type of the argument.")
+                .rewriteCall(arguments ->
+                        new Literal((long) arguments.getFirst().type().getOid(), DataType.of(TypeKind.REGTYPE)));
+        FUNCTIONS
+                .declare(
+                        "pg_encoding_to_char(int4) name",
+                        "The name of an encoding. The only encoding is UTF8, number 6.")
+                .evaluateRows(row -> row.getLong(0) == 6 ? "UTF8" : "");
+        FUNCTIONS
+                .declare(
+                        "pg_get_keywords() record",
+                        "The words that are restricted as identifiers: word, catcode and catdesc.")
+                .markSessionDependent()
+                .bindSetFunction(types -> new BoxedSetFunction(
+                        types,
+                        List.of("word", "catcode", "catdesc"),
+                        List.of(DataType.TEXT, DataType.of(TypeKind.INTERNAL_CHAR), DataType.TEXT),
+                        true,
+                        row -> ((List<?>) requireNonNull(invokeFunction("pg_get_keywords", row))).iterator()));
+    }
+
+    private SessionFunctionFamily() {}
+
+    private static void declareSessionState() {
+        declareDelegate("version() text", "The server version, in PostgreSQL's format.");
+        declareDelegate("current_database current_catalog() name", "The name of the database.");
+        declareDelegate("current_schema() name", "The first schema of the search path that exists.");
+        declareDelegate(
+                "current_schemas(bool) name[]", "The schemas of the search path, optionally with the implicit ones.");
+        declareDelegate("current_user current_role user() name", "The role whose privileges apply.");
+        declareDelegate("session_user() name", "The role that logged in.");
+        declareDelegate("pg_backend_pid() int4", "The number of the session.");
+        declareDelegate("metadata_version() int8", "The metadata version that the statement reads.");
+        declareDelegate(
+                "current_setting(text, bool?) text", "The value of a setting. With true, NULL for an unknown name.");
+        declareDelegate(
+                        "set_config(text, text, bool) text",
+                        "Changes a setting, for the transaction only if the third argument is true.")
+                .acceptNulls()
+                .markVolatile();
+        declareDelegate("cancel_query(text) bool", "Cancels the query with this id in system.queries.")
+                .markVolatile();
+        declareDelegate(
+                "has_load_label(regclass, text) bool",
+                "Whether a load with this label has been committed to the table.");
+    }
+
+    private static void declareCatalogLookups() {
+        declareDelegate("format_type(oid, int4) text", "The SQL name of a type with its modifier.")
+                .acceptNulls();
+        declareDelegate("to_regclass(text) regclass", "The relation of this name, or NULL.");
+        declareDelegate("to_regtype(text) regtype", "The type of this name, or NULL.");
+        declareDelegate("to_regnamespace(text) regnamespace", "The schema of this name, or NULL.");
+        declareDelegate("pg_get_userbyid(oid) name", "The name of a role.");
+        declareDelegate(
+                "pg_table_is_visible pg_type_is_visible(oid) bool",
+                "Whether the search path finds the object by its name alone.");
+        declareDelegate("pg_get_viewdef(N, bool?) text for oid text", "The query of a view.");
+        declareDelegate(
+                "pg_table_size pg_relation_size pg_total_relation_size(regclass) int8",
+                "The bytes of one replica of a table's files.");
+        declareDelegate("pg_database_size(N) int8 for name oid", "The bytes of one replica of all tables.");
+    }
+
+    private static void declarePrivileges() {
+        for (String user : List.of("", "name, ", "oid, ")) {
+            List<Declaration> declarations = List.of(
+                    declareDelegate(
+                            "has_table_privilege has_any_column_privilege has_schema_privilege has_database_privilege("
+                                    + user + "N, text) bool for text oid",
+                            "Whether a role has any of the listed privileges on an object. A role may be given as a first argument."),
+                    declareDelegate(
+                            "has_column_privilege(" + user + "N, text, text) bool for text oid",
+                            "As has_table_privilege, for a column name."),
+                    declareDelegate(
+                            "has_column_privilege(" + user + "N, int2, text) bool for text oid",
+                            "As has_table_privilege, for a column number."),
+                    declareDelegate(
+                            "pg_has_role(" + user + "N, text) bool for name oid",
+                            "Whether a role is a member of another."));
+            if (!user.isEmpty()) {
+                declarations.forEach(Declaration::markInternal);
+            }
+        }
+    }
+
+    private static void declareConstants() {
+        String absentObject = "NULL: no such object can exist.";
+        declareConstant("pg_get_expr(text, oid, bool?) text", absentObject, null);
+        declareConstant("pg_get_constraintdef pg_get_ruledef pg_get_triggerdef(oid, bool?) text", absentObject, null);
+        declareConstant("pg_get_indexdef(oid, int4?, bool?) text", absentObject, null);
+        declareConstant("pg_get_serial_sequence(text, text) text", absentObject, null);
+        declareConstant(
+                "pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef(oid) text",
+                absentObject,
+                null);
+        declareConstant(
+                "pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_partkeydef pg_tablespace_location(oid) text",
+                absentObject,
+                null);
+        declareConstant("obj_description shobj_description(oid, name?) text", "NULL: objects have no comments.", null);
+        declareConstant("col_description(oid, int4) text", "NULL: columns have no comments.", null);
+        declareConstant(
+                "pg_function_is_visible pg_collation_is_visible(oid) bool",
+                "True: all functions and collations are in pg_catalog.",
+                true);
+        declareConstant("pg_relation_is_publishable(regclass) bool", "False: there is no logical replication.", false);
+        declareConstant("pg_indexes_size(regclass) int8", "0: tables have no indexes.", 0L);
+        declareConstant("pg_is_in_recovery() bool", "False: every worker accepts writes.", false);
+        declareConstant("pg_my_temp_schema() oid", "0: there are no temporary schemas.", 0L);
+        declareConstant("pg_is_other_temp_schema(oid) bool", "False: there are no temporary schemas.", false);
+        declareConstant("pg_client_encoding getdatabaseencoding() name", "UTF8.", "UTF8");
+    }
+
+    private static Declaration declareDelegate(String signature, String description) {
+        Declaration declaration = FUNCTIONS.declare(signature, description).markSessionDependent();
+        declaration.bindKernel(
+                site -> new RowKernel(site, declaration.isStrict(), row -> invokeFunction(site.name(), row)));
+        return declaration;
+    }
+
+    private static void declareConstant(String signature, String description, @Nullable Object value) {
+        FUNCTIONS.declare(signature, description).markInfallible().evaluateRows(_ -> value);
+    }
+
+    private static @Nullable Object invokeFunction(String name, Row row) {
+        return row.getContext().sessionFunctions().invokeFunction(name, row.getValues());
+    }
+}

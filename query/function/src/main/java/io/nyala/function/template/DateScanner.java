@@ -1,0 +1,317 @@
+package io.nyala.function.template;
+
+import static io.nyala.common.SqlState.DATETIME_FIELD_OVERFLOW;
+import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
+import static io.nyala.common.SqlState.INVALID_DATETIME_FORMAT;
+import static io.nyala.common.SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE;
+import static io.nyala.function.datetime.Timestamps.MICROS_PER_HOUR;
+import static io.nyala.function.datetime.Timestamps.MICROS_PER_MINUTE;
+import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.datetime.CivilDate;
+import io.nyala.function.datetime.TimeZone;
+import io.nyala.function.datetime.Timestamps;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.template.DateTemplate.Element;
+import io.nyala.function.text.NumberText;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+
+/** Reads one date or timestamp by a DateTemplate, as tolerantly as PostgreSQL does. */
+public final class DateScanner {
+    private enum Field {
+        YEAR,
+        ISO_YEAR,
+        ERA,
+        MONTH,
+        DAY,
+        DAY_OF_YEAR,
+        WEEK,
+        ISO_WEEK,
+        WEEK_OF_MONTH,
+        DAY_OF_WEEK,
+        JULIAN_DAY,
+        IGNORED,
+        HOUR,
+        MERIDIEM,
+        MINUTE,
+        SECOND,
+        SECOND_OF_DAY,
+        MILLISECOND,
+        MICROSECOND,
+        ZONE_SIGN,
+        ZONE_HOUR,
+        ZONE_MINUTE
+    }
+
+    private final String text;
+    private final Map<Field, Integer> fields = new EnumMap<>(Field.class);
+    private int index;
+    /** The number of spaces in the text that no element of the template has matched. */
+    private int skippedCount;
+
+    private boolean isExact;
+    private boolean usesTwelveHours;
+    private boolean hasIsoField;
+    private boolean hasGregorianField;
+
+    public DateScanner(DateTemplate template, String text) {
+        this.text = text;
+        List<Element> elements = template.elements();
+        for (int elementIndex = 0; elementIndex < elements.size() && index < text.length(); elementIndex++) {
+            Element element = elements.get(elementIndex);
+            isExact |= element.keyword().equals("FX");
+            if (!element.isLiteral() || elementIndex == 0) {
+                skipSpaces();
+            }
+            if (element.isLiteral()) {
+                skipLiteral(element.text());
+            } else {
+                readField(
+                        element, elementIndex + 1 < elements.size() && startsWithDigit(elements.get(elementIndex + 1)));
+                index = Math.min(text.length(), index + element.ordinalSuffix().length());
+                skippedCount = 0;
+                skipSpaces();
+            }
+        }
+        checkFormat(!(hasIsoField && hasGregorianField), "a template must not mix Gregorian and ISO week fields");
+    }
+
+    /** Returns the days since 1970. */
+    public long getDate() {
+        getTimeMicros();
+        if (fields.containsKey(Field.JULIAN_DAY)) {
+            return Timestamps.checkDate(getField(Field.JULIAN_DAY, 0) + Timestamps.MIN_DAYS);
+        }
+        int namedYear = getField(hasIsoField ? Field.ISO_YEAR : Field.YEAR, 0) * (getField(Field.ERA, 0) == 1 ? -1 : 1);
+        int year = namedYear < 0 ? namedYear + 1 : namedYear;
+        checkRange(CivilDate.isValid(year, 1, 1));
+        if (fields.containsKey(Field.ISO_WEEK)) {
+            return Timestamps.checkDate(CivilDate.getIsoYearStart(year)
+                    + 7L * (getField(Field.ISO_WEEK, 1) - 1)
+                    + getField(Field.DAY_OF_WEEK, 1)
+                    - 1);
+        }
+        int month = getField(Field.MONTH, 1);
+        long day = fields.containsKey(Field.WEEK_OF_MONTH)
+                ? getField(Field.WEEK_OF_MONTH, 1) * 7L - 6
+                : getField(Field.DAY, 1);
+        long dayOfYear =
+                fields.containsKey(Field.WEEK) ? getField(Field.WEEK, 1) * 7L - 6 : getField(Field.DAY_OF_YEAR, 0);
+        if (dayOfYear != 0 && month <= 1 && day <= 1) {
+            checkFormat(namedYear != 0, "cannot calculate day of year without year information");
+            long days =
+                    (hasIsoField ? CivilDate.getIsoYearStart(year) : CivilDate.countDays(year, 1, 1)) + dayOfYear - 1;
+            checkRange(hasIsoField || CivilDate.ofDays(days).year() == year);
+            return Timestamps.checkDate(days);
+        }
+        checkRange(CivilDate.isValid(year, month, day));
+        return Timestamps.checkDate(CivilDate.countDays(year, month, (int) day));
+    }
+
+    /** Returns the instant, using defaultZone unless the text has an offset. */
+    public long getTimestamp(TimeZone defaultZone) {
+        long localMicros = Timestamps.convertDate(getDate()) + getTimeMicros();
+        if (!fields.containsKey(Field.ZONE_HOUR) && !fields.containsKey(Field.ZONE_MINUTE)) {
+            return defaultZone.toUtc(localMicros);
+        }
+        int hours = getField(Field.ZONE_HOUR, 0);
+        int minutes = getField(Field.ZONE_MINUTE, 0);
+        if (hours < 0 || hours > 15 || minutes < 0 || minutes >= 60) {
+            throw new NyalaException(
+                    INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range: \"" + text + "\"");
+        }
+        return Timestamps.addMicros(
+                localMicros, -getField(Field.ZONE_SIGN, 1) * (hours * MICROS_PER_HOUR + minutes * MICROS_PER_MINUTE));
+    }
+
+    private long getTimeMicros() {
+        int secondOfDay = getField(Field.SECOND_OF_DAY, 0);
+        int hour = getField(Field.HOUR, secondOfDay / 3600);
+        int minute = getField(Field.MINUTE, secondOfDay / 60 % 60);
+        int second = getField(Field.SECOND, secondOfDay % 60);
+        if (usesTwelveHours) {
+            checkFormat(hour >= 1 && hour <= 12, "hour \"" + hour + "\" is invalid for the 12-hour clock");
+            hour = hour % 12 + 12 * getField(Field.MERIDIEM, 0);
+        }
+        long fraction = getField(Field.MILLISECOND, 0) * 1000L + getField(Field.MICROSECOND, 0);
+        checkRange((hour | minute | second | fraction) >= 0
+                && hour < 24
+                && minute < 60
+                && second < 60
+                && fraction < MICROS_PER_SECOND);
+        return hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + second * MICROS_PER_SECOND + fraction;
+    }
+
+    /** If isFixedWidth, the next element is a number too, so this one ends after its nominal width. */
+    private void readField(Element element, boolean isFixedWidth) {
+        String keyword = element.keyword();
+        IntUnaryOperator reader = width -> readNumber(
+                keyword,
+                width,
+                isFixedWidth && element.isFilled() && element.ordinalSuffix().isEmpty());
+        hasIsoField |= keyword.startsWith("I");
+        hasGregorianField |= keyword.matches("Y.*|M[MO].*|RM|D+|W+");
+        usesTwelveHours |= keyword.matches("HH|HH12|[AP]\\.?M\\.?");
+        switch (keyword) {
+            case "YYYY", "IYYY", "YYY", "IYY", "YY", "IY", "Y", "I" -> readYear(keyword, reader);
+            case "MM" -> setField(Field.MONTH, reader.applyAsInt(2));
+            case "MONTH", "MON" ->
+                setField(
+                        Field.MONTH,
+                        readName(keyword, CivilDate.MONTH_NAMES, keyword.equals("MON") ? 3 : Integer.MAX_VALUE) + 1);
+            case "RM" -> setField(Field.MONTH, readName(keyword, DateFormatter.ROMAN_MONTHS, Integer.MAX_VALUE) + 1);
+            case "DAY", "DY" ->
+                setField(
+                        Field.DAY_OF_WEEK,
+                        (readName(keyword, CivilDate.DAY_NAMES, keyword.equals("DY") ? 3 : Integer.MAX_VALUE) + 6) % 7
+                                + 1);
+            case "DD" -> setField(Field.DAY, reader.applyAsInt(2));
+            case "DDD", "IDDD" -> setField(Field.DAY_OF_YEAR, reader.applyAsInt(3));
+            case "ID" -> setField(Field.DAY_OF_WEEK, reader.applyAsInt(1));
+            case "D", "Q" -> fields.put(Field.IGNORED, reader.applyAsInt(1));
+            case "WW", "IW" -> setField(keyword.equals("WW") ? Field.WEEK : Field.ISO_WEEK, reader.applyAsInt(2));
+            case "W" -> setField(Field.WEEK_OF_MONTH, reader.applyAsInt(1));
+            case "J" -> setField(Field.JULIAN_DAY, reader.applyAsInt(1));
+            case "AD", "BC", "A.D.", "B.C." ->
+                fields.put(
+                        Field.ERA,
+                        readName(keyword, keyword.length() == 2 ? List.of("AD", "BC") : List.of("A.D.", "B.C."), 4));
+            case "AM", "PM", "A.M.", "P.M." ->
+                fields.put(
+                        Field.MERIDIEM,
+                        readName(keyword, keyword.length() == 2 ? List.of("AM", "PM") : List.of("A.M.", "P.M."), 4));
+            case "HH", "HH12", "HH24" -> setField(Field.HOUR, reader.applyAsInt(2));
+            case "MI" -> setField(Field.MINUTE, reader.applyAsInt(2));
+            case "SS" -> setField(Field.SECOND, reader.applyAsInt(2));
+            case "SSSS", "SSSSS" -> setField(Field.SECOND_OF_DAY, reader.applyAsInt(keyword.length()));
+            case "MS" -> readFraction(Field.MILLISECOND, 3, reader);
+            case "US", "FF6" -> readFraction(Field.MICROSECOND, 6, reader);
+            case "TZH" -> readZoneHour(reader);
+            case "TZM" -> setField(Field.ZONE_MINUTE, reader.applyAsInt(2));
+            case "FX" -> {}
+            default ->
+                throw new NyalaException(
+                        FEATURE_NOT_SUPPORTED,
+                        "formatting field \"" + element.text() + "\" is only supported in to_char");
+        }
+    }
+
+    /** A short year is completed to the one nearest to 2020. */
+    private void readYear(String keyword, IntUnaryOperator reader) {
+        int start = index;
+        int year = reader.applyAsInt(keyword.length());
+        if (keyword.length() < 4 && index - start < 4 && year >= 0) {
+            year += year < 70 || (year >= 100 && year < 520) ? 2000 : year < 100 ? 1900 : 1000;
+        }
+        setField(keyword.startsWith("I") ? Field.ISO_YEAR : Field.YEAR, year);
+    }
+
+    private void readFraction(Field field, int width, IntUnaryOperator reader) {
+        int start = index;
+        int value = reader.applyAsInt(width);
+        setField(field, value * (int) Decimals.getPowerOfTen(Math.max(0, width - (index - start))));
+    }
+
+    /** A preceding separator of the template may have consumed the minus sign. */
+    private void readZoneHour(IntUnaryOperator reader) {
+        boolean hasSign = index < text.length() && "+- ".indexOf(text.charAt(index)) >= 0;
+        index += hasSign ? 1 : 0;
+        setField(Field.ZONE_SIGN, (hasSign || skippedCount > 0) && text.charAt(index - 1) == '-' ? -1 : 1);
+        setField(Field.ZONE_HOUR, reader.applyAsInt(2));
+    }
+
+    private int readNumber(String keyword, int width, boolean isFixedWidth) {
+        while (index < text.length() && Character.isWhitespace(text.charAt(index))) {
+            index++;
+        }
+        int digitStart = text.startsWith("-", index) || text.startsWith("+", index) ? index + 1 : index;
+        int end = Math.min(NumberText.skipDigits(text, digitStart), isFixedWidth ? index + width : text.length());
+        checkValue(end > digitStart && (!isFixedWidth || end == index + width), keyword);
+        checkRange(end - digitStart <= 9);
+        int start = index;
+        index = end;
+        return Integer.parseInt(text, start, end, 10);
+    }
+
+    /** Returns the index of the longest of names, each cut to maxLength, that is next in the text. */
+    private int readName(String keyword, List<String> names, int maxLength) {
+        int bestIndex = -1;
+        int bestLength = 0;
+        for (int nameIndex = 0; nameIndex < names.size(); nameIndex++) {
+            int length = Math.min(maxLength, names.get(nameIndex).length());
+            if (length > bestLength && text.regionMatches(true, index, names.get(nameIndex), 0, length)) {
+                bestIndex = nameIndex;
+                bestLength = length;
+            }
+        }
+        checkValue(bestIndex >= 0, keyword);
+        index += bestLength;
+        return bestIndex;
+    }
+
+    /** A separator matches one optional separator of the text. Any other character matches any character. */
+    private void skipLiteral(String literal) {
+        if (index == text.length()) {
+            return;
+        }
+        if (!isExact && isSeparator(literal.charAt(0))) {
+            boolean isMatched = isSeparator(text.charAt(index));
+            index += isMatched ? 1 : 0;
+            skippedCount -= isMatched ? 0 : 1;
+        } else if (!isExact && skippedCount > 0) {
+            skippedCount--;
+        } else {
+            index = text.offsetByCodePoints(index, 1);
+        }
+    }
+
+    private void skipSpaces() {
+        for (; !isExact && index < text.length() && Character.isWhitespace(text.charAt(index)); index++) {
+            skippedCount++;
+        }
+    }
+
+    private static boolean isSeparator(char character) {
+        return character < 127 && !Character.isLetterOrDigit(character);
+    }
+
+    private static boolean startsWithDigit(Element element) {
+        return element.isLiteral()
+                ? NumberText.isDigit(element.text().charAt(0))
+                : !element.keyword().matches("[ABPR].*|DA?Y|MON.*|FX|OF|TZH?");
+    }
+
+    /** As in PostgreSQL, a field that is zero counts as absent. */
+    private int getField(Field field, int defaultValue) {
+        int value = fields.getOrDefault(field, 0);
+        return value == 0 ? defaultValue : value;
+    }
+
+    private void setField(Field field, int value) {
+        checkFormat(getField(field, value) == value, "conflicting values for a field in formatting string");
+        fields.put(field, value);
+    }
+
+    private void checkValue(boolean isValid, String keyword) {
+        if (!isValid) {
+            throw new NyalaException(
+                    INVALID_DATETIME_FORMAT, "invalid value \"" + text.substring(index) + "\" for \"" + keyword + "\"");
+        }
+    }
+
+    private static void checkFormat(boolean isValid, String message) {
+        if (!isValid) {
+            throw new NyalaException(INVALID_DATETIME_FORMAT, message);
+        }
+    }
+
+    private void checkRange(boolean isValid) {
+        if (!isValid) {
+            throw new NyalaException(DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
+        }
+    }
+}

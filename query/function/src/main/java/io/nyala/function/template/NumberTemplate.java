@@ -1,0 +1,206 @@
+package io.nyala.function.template;
+
+import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
+import static io.nyala.common.SqlState.SYNTAX_ERROR;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.text.NumberText;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+
+/** A parsed template of to_char and to_number for numbers, in the C locale. */
+public final class NumberTemplate {
+    private static final List<String> KEYWORDS = List.of(
+            "9", "0", ".", ",", "D", "G", "L", "FM", "MI", "PL", "PR", "SG", "S", "TH", "EEEE", "RN", "V", "B", "C");
+
+    /** keyword is in upper case, with D and G as . and , and 0 as 9. It is empty for a literal character. */
+    private record Element(String keyword, String text) {}
+
+    private final List<Element> elements = new ArrayList<>();
+    private final Set<String> keywords = new HashSet<>();
+    private int integerDigits;
+    private int fractionDigits;
+    /** The index of the first digit that is printed even as a leading zero. */
+    private int firstZeroIndex = Integer.MAX_VALUE;
+    /** The number of decimals that FM keeps even as trailing zeros. */
+    private int minFractionDigits;
+
+    private int digitsBeforeSign = -1;
+
+    public NumberTemplate(String template) {
+        for (int index = 0; index < template.length(); ) {
+            int start = index;
+            String keyword = KEYWORDS.stream()
+                    .filter(candidate -> DateTemplate.startsWithKeyword(template, start, candidate))
+                    .findFirst()
+                    .orElse("");
+            if (keyword.isEmpty()) {
+                index = DateTemplate.readLiteral(template, index, text -> elements.add(new Element("", text)));
+            } else {
+                index += keyword.length();
+                addKeyword(keyword.replace('D', '.').replace("0", "9"), template.substring(start, index));
+            }
+        }
+        if (keywords.contains("S") && (hasExplicitSign() || keywords.contains("PL") || keywords.contains("PR"))) {
+            throw new NyalaException(SYNTAX_ERROR, "cannot use \"S\" and \"PL\"/\"MI\"/\"SG\"/\"PR\" together");
+        }
+    }
+
+    /** Prints at most significantDigits digits of value. */
+    public String formatNumber(BigDecimal value, int significantDigits) {
+        int shownDecimals = Math.clamp(
+                (long) significantDigits - Math.max(1, value.precision() - value.scale()), 0, fractionDigits);
+        boolean isFloat = significantDigits < Integer.MAX_VALUE;
+        BigDecimal rounded = value.setScale(shownDecimals, isFloat ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP);
+        boolean isNegative = (isFloat ? value : rounded).signum() < 0;
+        String digits = rounded.abs().toPlainString();
+        Iterator<String> cells = layOutCells(digits, shownDecimals, isNegative).iterator();
+        boolean isFilled = !keywords.contains("FM");
+        StringBuilder output = new StringBuilder();
+        boolean followsDigit = false;
+        for (Element element : elements) {
+            String text = switch (element.keyword()) {
+                case "9", "." -> cells.next();
+                case "," -> followsDigit ? "," : isFilled ? " " : "";
+                case "L" -> " ";
+                case "MI" -> isNegative ? "-" : isFilled ? " " : "";
+                case "PL" -> !isNegative ? "+" : isFilled ? " " : "";
+                case "SG" -> isNegative ? "-" : "+";
+                case "TH" ->
+                    isNegative || keywords.contains(".") || digits.length() > integerDigits
+                            ? ""
+                            : DateTemplate.getOrdinalSuffix(digits, element.text());
+                case "" -> element.text();
+                default -> "";
+            };
+            if (element.keyword().equals("9") || element.keyword().equals(".")) {
+                followsDigit = text.chars().anyMatch(character -> character == '#' || NumberText.isDigit(character));
+            }
+            output.append(text);
+        }
+        return output.toString();
+    }
+
+    /** Each digit of the template consumes one character, after an optional space and sign. */
+    public BigDecimal parseNumber(String text) {
+        StringBuilder number = new StringBuilder();
+        boolean isNegative = false;
+        int decimalCount = -1;
+        int index = 0;
+        for (int elementIndex = 0; elementIndex < elements.size() && index < text.length(); elementIndex++) {
+            String keyword = elements.get(elementIndex).keyword();
+            if (keyword.equals("9") || keyword.equals(".")) {
+                index += text.startsWith(" ", index) ? 1 : 0;
+                if (number.isEmpty()
+                        && index < text.length()
+                        && (keywords.contains("PR") ? "+-<" : "+-").indexOf(text.charAt(index)) >= 0) {
+                    isNegative = text.charAt(index++) != '+';
+                }
+                char character = index < text.length() ? text.charAt(index) : ' ';
+                index++;
+                boolean isPoint = character == '.' && decimalCount < 0 && keywords.contains(".");
+                if (isPoint || (NumberText.isDigit(character) && decimalCount < fractionDigits)) {
+                    number.append(character);
+                    decimalCount += isPoint || decimalCount >= 0 ? 1 : 0;
+                }
+                isNegative |=
+                        keywords.contains("S") ? text.startsWith("-", index) : character == '-' && hasExplicitSign();
+            } else {
+                isNegative |= (keyword.equals("MI") || keyword.equals("SG")) && text.charAt(index) == '-';
+                index += consumesCharacter(keyword, text.charAt(index)) ? 1 : 0;
+            }
+        }
+        BigDecimal value = NumberText.parseNumeric(number.toString());
+        return isNegative ? value.negate() : value;
+    }
+
+    private static boolean consumesCharacter(String keyword, char character) {
+        return switch (keyword) {
+            case "" -> true;
+            case "," -> character == ',';
+            case "MI", "PL", "SG" -> !NumberText.isDigit(character) && character != '.' && character != ',';
+            case "L", "TH" -> "0123456789.,+-".indexOf(character) < 0;
+            default -> false;
+        };
+    }
+
+    private void addKeyword(String keyword, String text) {
+        boolean isInFraction = keywords.contains(".");
+        switch (keyword) {
+            case "9" -> {
+                if (text.equals("0") && isInFraction) {
+                    minFractionDigits = fractionDigits + 1;
+                } else if (text.equals("0")) {
+                    firstZeroIndex = Math.min(firstZeroIndex, integerDigits);
+                }
+                fractionDigits += isInFraction ? 1 : 0;
+                integerDigits += isInFraction ? 0 : 1;
+            }
+            case "S" -> digitsBeforeSign = integerDigits;
+            case "EEEE", "RN", "V", "B", "C" ->
+                throw new NyalaException(
+                        FEATURE_NOT_SUPPORTED, "number template pattern \"" + text + "\" is not supported");
+            default -> {}
+        }
+        if (!keywords.add(keyword) && (keyword.equals(".") || keyword.equals("S"))) {
+            throw new NyalaException(SYNTAX_ERROR, "cannot use \"" + text + "\" twice in a number template");
+        }
+        elements.add(new Element(keyword.equals("G") ? "," : keyword, text));
+    }
+
+    private boolean hasExplicitSign() {
+        return keywords.contains("MI") || keywords.contains("SG");
+    }
+
+    /** Returns the text of each digit and of the decimal point, with the sign attached to the outermost ones. */
+    private List<String> layOutCells(String digits, int shownDecimals, boolean isNegative) {
+        boolean isFilled = !keywords.contains("FM");
+        int pointIndex = shownDecimals == 0 ? digits.length() : digits.indexOf('.');
+        boolean overflows = pointIndex > integerDigits;
+        String integerPart = overflows ? "#".repeat(integerDigits) : digits.substring(0, pointIndex);
+        String fraction = overflows ? "#".repeat(shownDecimals) : digits.substring(digits.length() - shownDecimals);
+        while (!isFilled && fraction.length() > minFractionDigits && fraction.endsWith("0")) {
+            fraction = fraction.substring(0, fraction.length() - 1);
+        }
+        if (integerPart.equals("0") && !fraction.isEmpty()) {
+            integerPart = "";
+        }
+        int firstDigitIndex = integerDigits - integerPart.length();
+        int firstVisibleIndex = Math.min(firstDigitIndex, firstZeroIndex);
+        List<String> cells = new ArrayList<>(Collections.nCopies(firstVisibleIndex, isFilled ? " " : ""));
+        String visibleText = "0".repeat(firstDigitIndex - firstVisibleIndex)
+                + integerPart
+                + (keywords.contains(".") && (shownDecimals > 0 || (fractionDigits == 0 && !isFilled)) ? "." : "")
+                + fraction;
+        visibleText.chars().forEach(character -> cells.add(Character.toString(character)));
+        if (!visibleText.isEmpty()) {
+            cells.set(firstVisibleIndex, getSignPrefix(isNegative, isFilled) + cells.get(firstVisibleIndex));
+            cells.add(cells.removeLast() + getSignSuffix(isNegative, isFilled));
+        }
+        cells.addAll(Collections.nCopies(fractionDigits + 1, ""));
+        return cells;
+    }
+
+    private String getSignPrefix(boolean isNegative, boolean isFilled) {
+        if (keywords.contains("S")) {
+            return digitsBeforeSign == integerDigits ? "" : isNegative ? "-" : "+";
+        }
+        if (hasExplicitSign()) {
+            return "";
+        }
+        return isNegative ? (keywords.contains("PR") ? "<" : "-") : isFilled ? " " : "";
+    }
+
+    private String getSignSuffix(boolean isNegative, boolean isFilled) {
+        if (digitsBeforeSign == integerDigits) {
+            return isNegative ? "-" : "+";
+        }
+        return !keywords.contains("PR") ? "" : isNegative ? ">" : isFilled ? " " : "";
+    }
+}
