@@ -15,7 +15,6 @@ import io.nyala.metadata.Relation;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.ViewDefinition;
 import io.nyala.parser.ast.Statement;
-import java.util.List;
 
 /** CREATE [OR REPLACE] VIEW. */
 record CreateViewCommand(Statement.CreateView create) implements Command {
@@ -30,17 +29,11 @@ record CreateViewCommand(Statement.CreateView create) implements Command {
         CatalogView catalog = scope.catalog();
         Schema schema = catalog.getCreationSchema(create.name());
         AnalyzedQuery query = scope.analyzer().analyzeQuery(create.query());
-        List<ViewDefinition.Dependency> dependencies = query.directRelationIds().stream()
-                .flatMap(id -> scope.getSnapshot().findRelation(id.intValue()).stream())
-                .map(relation -> new ViewDefinition.Dependency(
-                        relation.getId(),
-                        relation.getColumns().stream().map(Column::id).toList()))
-                .toList();
         ViewDefinition definition = new ViewDefinition(
                 create.queryText(),
                 Definitions.deriveColumns(query, create.columnNames()),
                 catalog.getSearchPath(),
-                dependencies);
+                query.dependencies());
         Relation existing = scope.getSnapshot()
                 .findRelation(schema.id(), create.name().getName())
                 .orElse(null);
