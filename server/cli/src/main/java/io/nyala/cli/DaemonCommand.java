@@ -43,8 +43,10 @@ final class DaemonCommand implements Callable<Integer> {
                         .paramLabel(setting.valueLabel())
                         .type(String.class)
                         .description(setting.getHelpText());
-                spec.addOption(
-                        (setting == Setting.BOOTSTRAP ? option.arity("0..1").fallbackValue("true") : option).build());
+                spec.addOption((setting.valueLabel().equals("BOOLEAN")
+                                ? option.arity("0..1").fallbackValue("true")
+                                : option)
+                        .build());
             }
         }
         return spec;

@@ -2,6 +2,7 @@ package io.nyala.cli;
 
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
+import io.nyala.cli.demo.DemoCommand;
 import io.nyala.cli.sql.SqlCommand;
 import io.nyala.common.NyalaException;
 import io.nyala.daemon.config.NodeRole;
@@ -20,7 +21,13 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         version = "nyala 0.1.0",
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class, SqlCommand.class, CertificateCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
+            SqlCommand.class,
+            CertificateCommand.class
+        })
 public final class NyalaCommand {
     private NyalaCommand() {}
 

@@ -1,5 +1,8 @@
 package io.nyala.daemon;
 
+import io.nyala.catalog.CatalogConfig;
+import io.nyala.catalog.CatalogServer;
+import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.health.MembershipClient;
@@ -7,25 +10,46 @@ import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.topic.Topic;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** A catalog replica's process. */
+/** A catalog replica's process. It follows membership only to display it. */
 final class CatalogNode implements Node {
+    private static final String ADMIN_NAME = "admin";
+
     private final RpcTransport transport;
     private final MembershipClient membership;
+    private final CatalogServer server;
 
-    CatalogNode(NodeContext context) {
+    CatalogNode(NodeContext context) throws IOException {
         Settings settings = context.settings;
         transport = context.transport;
         Path dataDirectory = context.openDataDirectory();
+        Path catalogDirectory = dataDirectory.resolve("catalog");
         membership = context.startMembership(
                 MembershipConfig.forObserver(settings.getValue(Setting.HEALTH_ADDRESS)), dataDirectory);
+        if (settings.getValue(Setting.BOOTSTRAP)) {
+            String password = settings.readSecretFile(Setting.ADMIN_PASSWORD_FILE);
+            CatalogServer.bootstrapStorage(
+                    catalogDirectory,
+                    ADMIN_NAME,
+                    ScramVerifier.fromPassword(password).toString());
+        }
+        CatalogConfig defaults = new CatalogConfig(catalogDirectory, settings.getValue(Setting.CATALOG_ADDRESSES));
+        CatalogConfig config = new CatalogConfig(
+                catalogDirectory,
+                defaults.replicaAddresses(),
+                settings.getValue(Setting.DELETION_GRACE_PERIOD),
+                settings.getValue(Setting.WRITE_TIMEOUT),
+                defaults.snapshotEntryCount(),
+                settings.getValue(Setting.FORCE_RECOVERY));
+        server = context.addResource(CatalogServer.start(config, transport));
     }
 
     @Override
     public boolean isServing() {
-        return true;
+        return server.isLeader() ? server.isServing() : server.getVersion() > 0;
     }
 
     @Override
@@ -35,11 +59,15 @@ final class CatalogNode implements Node {
 
     @Override
     public void addHealthFields(Map<String, Object> fields) {
+        fields.put("metadata_version", server.getVersion());
+        fields.put("leader", server.isLeader());
         fields.put("health_service_reachable", membership.isServiceConnected());
     }
 
     @Override
     public void addMetrics(Metrics metrics) {
-        metrics.addTopicBytes(Topic.MEMBERSHIP.getReceivedBytes(transport), 0);
+        metrics.addTopicBytes(Topic.MEMBERSHIP.getReceivedBytes(transport), server.getReceivedBytes());
+        metrics.addMetadataVersion(server.getVersion());
+        metrics.addGauge("nyala_catalog_leader", "1 if this replica is the serving leader", server.isServing() ? 1 : 0);
     }
 }

@@ -6,6 +6,7 @@ import io.nyala.daemon.http.HttpResponse;
 import io.nyala.daemon.http.Json;
 import io.nyala.rpc.TlsConfig;
 import io.nyala.rpc.TransportConfig;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,19 +36,28 @@ public final class Daemon implements AutoCloseable {
     }
 
     /** Starts the modules. A new worker waits here until it has its first metadata. */
-    public void start() {
+    public void start() throws IOException, InterruptedException {
         NodeRole role = context.settings.getRole();
-        node = switch (role) {
+        Node createdNode = switch (role) {
             case WORKER -> new WorkerNode(context);
             case HEALTH -> new HealthNode(context);
             case CATALOG -> new CatalogNode(context);
         };
+        node = createdNode;
+        createdNode.startServing();
         LOG.info(
                 "Started {} {} at {}, with HTTP on port {}",
                 role.getLabel(),
                 context.transport.getLocalIdentity(),
                 context.transport.getLocalAddress(),
                 context.network.httpPort());
+    }
+
+    /** Blocks until the operator has removed this worker for good, which for other roles is never. */
+    public void awaitRemoval() {
+        context.removal.join();
+        LOG.warn(
+                "This worker has been removed from the cluster. To use the machine again, start a worker with a new name and an empty data directory");
     }
 
     /** Lets running work finish, then stops the modules. */
@@ -57,7 +67,11 @@ public final class Daemon implements AutoCloseable {
         Node startedNode = node;
         if (startedNode != null) {
             LOG.info("Draining");
-            startedNode.drainWork();
+            try {
+                startedNode.drainWork();
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
         }
         context.close();
         LOG.info("Stopped");

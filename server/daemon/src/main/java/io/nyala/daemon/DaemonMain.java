@@ -5,15 +5,18 @@ import io.nyala.common.SqlState;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Runs a Daemon as this process, until SIGTERM or SIGINT. */
 public final class DaemonMain {
+    /** The exit status of a worker that the operator has removed for good. */
+    public static final int REMOVED_EXIT_STATUS = 3;
+
     private DaemonMain() {}
 
     /** The launcher's entry point, which loads no command-line parser. The arguments are a role and a file of settings. */
@@ -31,8 +34,12 @@ public final class DaemonMain {
             Daemon daemon = new Daemon(settings);
             Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "shutdown"));
             daemon.start();
-        } catch (RuntimeException | Error e) {
-            NyalaException error = NyalaException.from(e);
+            daemon.awaitRemoval();
+            System.exit(REMOVED_EXIT_STATUS);
+        } catch (IOException | RuntimeException | Error e) {
+            NyalaException error = e instanceof IOException
+                    ? new NyalaException(SqlState.IO_ERROR, e.toString())
+                    : NyalaException.from(e);
             if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
                 LoggerFactory.getLogger(DaemonMain.class).error("Cannot start", e);
             }
@@ -40,18 +47,25 @@ public final class DaemonMain {
                     "error: " + error.getMessage() + (error.getHint() == null ? "" : "\nhint: " + error.getHint()));
             Runtime.getRuntime().halt(1);
         }
-        new CountDownLatch(1).await();
     }
 
     /** Must run before the first logger is created. Properties given to the JVM take precedence. */
     private static void configureLogging(String level) {
         Map.of(
-                        "defaultLogLevel", level.equals("error") ? level : "warn",
-                        "log.io.nyala", level,
-                        "showDateTime", "true",
-                        "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
-                        "showShortLogName", "true",
-                        "showThreadName", "false")
+                        "defaultLogLevel",
+                        level.equals("error") ? level : "warn",
+                        "log.io.nyala",
+                        level,
+                        "log.org.apache.ratis.server.leader.LogAppender",
+                        "error",
+                        "showDateTime",
+                        "true",
+                        "dateTimeFormat",
+                        "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+                        "showShortLogName",
+                        "true",
+                        "showThreadName",
+                        "false")
                 .forEach((key, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + key, value));
     }
 

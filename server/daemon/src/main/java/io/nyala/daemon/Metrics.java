@@ -8,6 +8,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -48,6 +49,14 @@ final class Metrics {
                 "Bytes of topic updates received by all routes, including catch-up",
                 "topic",
                 Map.of("membership", membershipBytes, "metadata", metadataBytes));
+    }
+
+    void addSnapshot(MetricSnapshot snapshot) {
+        snapshots.metricSnapshot(snapshot);
+    }
+
+    void addMetadataVersion(long version) {
+        addGauge("nyala_metadata_version", "The metadata version that this node has applied", (double) version);
     }
 
     void addWorkerCounts(MembershipView view) {

@@ -1,10 +1,14 @@
 package io.nyala.daemon;
 
 import io.nyala.health.MembershipView;
+import java.io.IOException;
 import java.util.Map;
 
 /** The modules of one role, wired together and started. */
 interface Node {
+    /** Completes the start, which may wait for other nodes. */
+    default void startServing() throws IOException, InterruptedException {}
+
     /** Returns whether the node does its job: a worker accepts queries, a catalog replica follows the log. */
     boolean isServing();
 
@@ -16,5 +20,5 @@ interface Node {
     void addMetrics(Metrics metrics);
 
     /** Lets running work finish, within the configured bound. */
-    default void drainWork() {}
+    default void drainWork() throws InterruptedException {}
 }

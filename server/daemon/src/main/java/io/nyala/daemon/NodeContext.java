@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,9 @@ final class NodeContext implements AutoCloseable {
     final NetworkConfig network;
     final NettyTransport transport;
     final HttpServer httpServer = new HttpServer();
+    /** Completes when the operator has removed this worker for good. */
+    final CompletableFuture<@Nullable Void> removal = new CompletableFuture<>();
+
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
     NodeContext(Settings settings) {

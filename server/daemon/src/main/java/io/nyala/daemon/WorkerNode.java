@@ -1,34 +1,111 @@
 package io.nyala.daemon;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.Coordinator;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
+import io.nyala.execution.ExecutionConfig;
+import io.nyala.execution.ExecutionEngine;
+import io.nyala.execution.scan.FileTableAccess;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.worker.MetadataConfig;
+import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.pgwire.PgServer;
+import io.nyala.pgwire.PgServerConfig;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.TlsConfig;
+import io.nyala.rpc.TransportConfig;
+import io.nyala.storage.StorageConfig;
+import io.nyala.storage.StorageService;
 import io.nyala.topic.Topic;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A worker's process. */
+/** A worker's process. It joins the cluster once it can run fragments, and accepts clients once it has metadata. */
 final class WorkerNode implements Node {
-    private final RpcTransport transport;
-    private final MembershipClient membership;
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+    /** The time for the other coordinators to learn that this worker is draining. */
+    private static final Duration DRAIN_NOTICE = Duration.ofMillis(300);
 
-    WorkerNode(NodeContext context) {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration WAIT_NOTICE_INTERVAL = Duration.ofSeconds(10);
+
+    private final NodeContext context;
+    private final MembershipClient membership;
+    private final WorkerMetadataService metadata;
+    private final ExecutionEngine engine;
+    private final Coordinator coordinator;
+    private final QueryMetrics queryMetrics = new QueryMetrics();
+    private final CountDownLatch metadataLoaded = new CountDownLatch(1);
+    private volatile @Nullable PgServer sqlServer;
+
+    WorkerNode(NodeContext context) throws IOException {
+        this.context = context;
         Settings settings = context.settings;
-        transport = context.transport;
+        RpcTransport transport = context.transport;
         Path dataDirectory = context.openDataDirectory();
         String rack = settings.findValue(Setting.RACK)
                 .orElse(transport.getLocalAddress().host());
         membership = context.startMembership(
                 MembershipConfig.forWorker(settings.getValue(Setting.HEALTH_ADDRESS), rack), dataDirectory);
+        metadata = context.addResource(WorkerMetadataService.start(
+                new MetadataConfig(dataDirectory.resolve("metadata"), settings.getValue(Setting.CATALOG_ADDRESSES)),
+                transport,
+                membership));
+        StorageService storage = context.addResource(
+                StorageService.start(createStorageConfig(settings, dataDirectory), transport, membership, metadata));
+        ExecutionConfig executionConfig = createExecutionConfig(settings);
+        engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
+        coordinator = new Coordinator(
+                transport, membership, metadata, storage, engine, executionConfig, dataDirectory.resolve("spool"));
+        coordinator.getQueryHistory().setCompletionListener(queryMetrics::recordQuery);
+    }
+
+    @Override
+    public void startServing() throws IOException, InterruptedException {
+        metadata.addSnapshotListener(this::handleSnapshot);
+        handleSnapshot(metadata.getSnapshot());
+        if (context.removal.isDone()) {
+            return;
+        }
         membership.joinCluster();
+        while (!metadataLoaded.await(WAIT_NOTICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+            LOG.warn(
+                    "Waiting for the first metadata from the catalog at {}",
+                    context.settings.getValue(Setting.CATALOG_ADDRESSES));
+        }
+        TransportConfig network = context.network.transport();
+        TlsConfig tls = network.tls();
+        InetSocketAddress address =
+                new InetSocketAddress(network.bindHost(), context.settings.getValue(Setting.SQL_PORT));
+        PgServerConfig config = new PgServerConfig(
+                address,
+                tls == null ? null : tls.createJdkServerContext(),
+                context.settings.getValue(Setting.MAX_CONNECTIONS));
+        try {
+            sqlServer = context.addResource(PgServer.start(config, coordinator));
+        } catch (IOException e) {
+            throw new NyalaException(
+                    SqlState.SYSTEM_ERROR, "cannot listen on sql-port " + address + ": " + e.getMessage(), e);
+        }
     }
 
     @Override
     public boolean isServing() {
-        return true;
+        return sqlServer != null;
     }
 
     @Override
@@ -38,11 +115,111 @@ final class WorkerNode implements Node {
 
     @Override
     public void addHealthFields(Map<String, Object> fields) {
+        fields.put("metadata_version", metadata.getSnapshot().getVersion());
+        fields.put("witness_count", metadata.getSnapshot().getWitnessNames().size());
         fields.put("health_service_reachable", membership.isServiceConnected());
+        fields.put("catalog_service_reachable", metadata.isCatalogReachable() && metadata.isCaughtUp());
     }
 
     @Override
     public void addMetrics(Metrics metrics) {
-        metrics.addTopicBytes(Topic.MEMBERSHIP.getReceivedBytes(transport), Topic.METADATA.getReceivedBytes(transport));
+        PgServer server = sqlServer;
+        metrics.addTopicBytes(Topic.MEMBERSHIP.getReceivedBytes(context.transport), metadata.getReceivedBytes());
+        metrics.addMetadataVersion(metadata.getSnapshot().getVersion());
+        metrics.addGauge(
+                "nyala_service_reachable",
+                "1 if this worker is connected to the service",
+                "service",
+                Map.of(
+                        "health",
+                        membership.isServiceConnected() ? 1 : 0,
+                        "catalog",
+                        metadata.isCatalogReachable() ? 1 : 0));
+        metrics.addGauge(
+                "nyala_client_connections",
+                "Open client connections",
+                server == null ? 0 : server.getConnectionCount());
+        metrics.addGauge(
+                "nyala_running_queries",
+                "Statements that this worker is coordinating",
+                coordinator.getQueryHistory().getRunningQueryCount());
+        metrics.addGauge(
+                "nyala_queued_queries",
+                "Statements that wait for admission",
+                coordinator.getQueryRunner().getQueuedQueryCount());
+        metrics.addGauge(
+                "nyala_hosted_attempts",
+                "Query attempts with fragments on this worker",
+                coordinator.getQueryRunner().getHostedAttemptCount());
+        metrics.addGauge(
+                "nyala_open_streams",
+                "Exchange streams that are open on this worker",
+                coordinator.getQueryRunner().getOpenStreamCount());
+        metrics.addCounter("nyala_received_starts", "Start messages received", (double)
+                coordinator.getQueryRunner().getReceivedStartCount());
+        metrics.addGauge("nyala_runnable_tasks", "Tasks that wait for a query thread", engine.getRunnableTaskCount());
+        metrics.addGauge(
+                "nyala_query_memory_bytes", "Memory that fragments have reserved", (double) engine.getReservedBytes());
+        metrics.addGauge(
+                "nyala_query_memory_limit_bytes", "The setting query-memory", (double) engine.getMemoryLimitBytes());
+        queryMetrics.addTo(metrics);
+    }
+
+    /** Ends client sessions as they become idle, and then waits for the fragments of other coordinators. */
+    @Override
+    public void drainWork() throws InterruptedException {
+        PgServer server = sqlServer;
+        if (server == null) {
+            return;
+        }
+        Duration timeout = context.settings.getValue(Setting.DRAIN_TIMEOUT);
+        long startNanos = System.nanoTime();
+        membership.startDraining();
+        server.drainConnections(timeout);
+        Thread.sleep(DRAIN_NOTICE);
+        while (coordinator.getQueryRunner().getHostedAttemptCount() > 0
+                && System.nanoTime() - startNanos < timeout.toNanos()) {
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private void handleSnapshot(MetadataSnapshot snapshot) {
+        if (snapshot.getWorkerLifecycle(context.transport.getLocalIdentity().name()) == WorkerLifecycle.REMOVED) {
+            context.removal.complete(null);
+        }
+        if (snapshot.getVersion() > 0) {
+            metadataLoaded.countDown();
+        }
+    }
+
+    private static StorageConfig createStorageConfig(Settings settings, Path dataDirectory) {
+        StorageConfig defaults = new StorageConfig(
+                dataDirectory.resolve("files"),
+                settings.findValue(Setting.IMPORT_DIRECTORY).orElse(dataDirectory.resolve("import")));
+        return new StorageConfig(
+                defaults.dataDirectory(),
+                defaults.importDirectory(),
+                settings.getValue(Setting.FILE_CACHE_SIZE),
+                defaults.reservedBytes(),
+                settings.getValue(Setting.REPAIR_DELAY),
+                settings.getValue(Setting.REPAIR_RATE),
+                defaults.scrubBytesPerSecond(),
+                settings.getValue(Setting.SCRUB_INTERVAL),
+                settings.getValue(Setting.COMPACTION_DELAY));
+    }
+
+    private static ExecutionConfig createExecutionConfig(Settings settings) {
+        ExecutionConfig defaults = ExecutionConfig.createDefault();
+        long memoryBytes = settings.findValue(Setting.QUERY_MEMORY).orElse(defaults.memoryLimitBytes());
+        if (memoryBytes > Runtime.getRuntime().maxMemory() / 10 * 8) {
+            throw new NyalaException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "query-memory must be at most 80%% of the Java heap of %d MiB"
+                            .formatted(Runtime.getRuntime().maxMemory() >> 20));
+        }
+        double queryFraction = (double) defaults.queryMemoryLimitBytes() / defaults.memoryLimitBytes();
+        return new ExecutionConfig(
+                settings.findValue(Setting.QUERY_THREADS).orElse(defaults.threadCount()), memoryBytes, (long)
+                        (memoryBytes * queryFraction));
     }
 }

@@ -2,6 +2,7 @@ package io.nyala.cli.cluster;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.daemon.DaemonMain;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Starts and stops a cluster of one process per node on this machine. */
@@ -33,6 +35,8 @@ public final class ClusterLauncher {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final int WITNESS_COUNT = 5;
 
     private final ClusterDirectory directory;
 
@@ -54,8 +58,16 @@ public final class ClusterLauncher {
             directory.writeSpec(spec);
             Map<NodeSpec, Process> processes = startProcesses(spec, spec.nodes());
             try {
-                int workerCount = spec.getNodes(NodeRole.WORKER).size();
-                awaitNodes(spec.nodes(), processes, health -> isServing(health) && isConnected(health, workerCount));
+                List<NodeSpec> workers = spec.getNodes(NodeRole.WORKER);
+                awaitNodes(
+                        spec.nodes(),
+                        processes,
+                        health -> isServing(health)
+                                && isConnected(
+                                        health,
+                                        workers.stream()
+                                                .filter(worker -> !isRemoved(processes.get(worker)))
+                                                .count()));
             } catch (NyalaException e) {
                 processes.values().forEach(Process::destroyForcibly);
                 throw e;
@@ -166,13 +178,14 @@ public final class ClusterLauncher {
         for (NodeSpec node : nodes) {
             boolean ready = waitUntil(PROGRESS_TIMEOUT, () -> {
                 for (Map.Entry<NodeSpec, Process> entry : processes.entrySet()) {
-                    if (!entry.getValue().isAlive()) {
+                    if (!entry.getValue().isAlive() && !(nodes.size() > 1 && isRemoved(entry.getValue()))) {
                         throw new NodeProcess(directory, entry.getKey())
                                 .createStartError(
                                         "exited with status " + entry.getValue().exitValue());
                     }
                 }
-                return findHealth(node).filter(readiness).isPresent();
+                return isRemoved(processes.get(node))
+                        || findHealth(node).filter(readiness).isPresent();
             });
             if (!ready) {
                 throw new NodeProcess(directory, node)
@@ -192,13 +205,19 @@ public final class ClusterLauncher {
         }
     }
 
+    /** A worker that was removed for good exits as soon as it learns that, and the cluster starts without it. */
+    private static boolean isRemoved(@Nullable Process process) {
+        return process != null && !process.isAlive() && process.exitValue() == DaemonMain.REMOVED_EXIT_STATUS;
+    }
+
     private static boolean isServing(JsonNode health) {
         return health.path("status").asString().equals("serving");
     }
 
-    private static boolean isConnected(JsonNode health, int workerCount) {
+    private static boolean isConnected(JsonNode health, long workerCount) {
         return health.path("available_workers").asInt(0) >= workerCount
-                && health.path("catalog_service_reachable").asBoolean(true);
+                && health.path("catalog_service_reachable").asBoolean(true)
+                && health.path("witness_count").asInt(WITNESS_COUNT) >= Math.min(WITNESS_COUNT, workerCount);
     }
 
     private static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {

@@ -9,7 +9,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** How nyala sql prints rows. */
-enum OutputFormat {
+public enum OutputFormat {
     ALIGNED,
     CSV,
     JSON;
@@ -20,7 +20,7 @@ enum OutputFormat {
                 .findFirst();
     }
 
-    void printRows(ResultSet rows, PrintWriter output) throws SQLException {
+    public void printRows(ResultSet rows, PrintWriter output) throws SQLException {
         switch (this) {
             case ALIGNED -> new AlignedPrinter(rows, output).printRows();
             case CSV -> ExportPrinters.printCsv(rows, output);

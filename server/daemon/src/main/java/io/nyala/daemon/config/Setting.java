@@ -119,6 +119,27 @@ public record Setting<T>(
             null,
             EnumSet.of(CATALOG),
             "A file with the first password of the role admin. Required with bootstrap.");
+    public static final Setting<Duration> DELETION_GRACE_PERIOD = define(
+            "deletion-grace-period",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "120min",
+            EnumSet.of(CATALOG),
+            "How long removed files stay on the workers. A query that runs for longer may fail.");
+    public static final Setting<Duration> WRITE_TIMEOUT = define(
+            "write-timeout",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "1440min",
+            EnumSet.of(CATALOG),
+            "How long a write may stay uncommitted before it is aborted and its files are deleted.");
+    public static final Setting<Boolean> FORCE_RECOVERY = define(
+            "force-recovery",
+            "BOOLEAN",
+            ValueParsers::parseBoolean,
+            "false",
+            EnumSet.of(CATALOG),
+            "Serves without hearing from a quorum of the witnesses. With an outdated disk this loses acknowledged commits, so use it only if the witnesses are gone for good.");
     public static final Setting<String> TLS = define(
             "tls",
             "MODE",
@@ -168,6 +189,41 @@ public record Setting<T>(
             null,
             EnumSet.of(WORKER),
             "The memory that all fragments on this worker may hold together. Default: half of the Java heap.");
+    public static final Setting<Long> FILE_CACHE_SIZE = define(
+            "file-cache-size",
+            "SIZE",
+            ValueParsers::parseSize,
+            "2g",
+            EnumSet.of(WORKER),
+            "The disk space for copies of other workers' files, such as those of small joined tables.");
+    public static final Setting<Duration> REPAIR_DELAY = define(
+            "repair-delay",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "5min",
+            EnumSet.of(WORKER),
+            "How long a worker may be dead before its files are copied to other workers.");
+    public static final Setting<Long> REPAIR_RATE = define(
+            "repair-rate",
+            "SIZE",
+            ValueParsers::parseSize,
+            "50m",
+            EnumSet.of(WORKER),
+            "The bytes per second that this worker receives for repair.");
+    public static final Setting<Duration> SCRUB_INTERVAL = define(
+            "scrub-interval",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "360min",
+            EnumSet.of(WORKER),
+            "The pause between two passes that verify the checksums of this worker's files.");
+    public static final Setting<Duration> COMPACTION_DELAY = define(
+            "compaction-delay",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "5min",
+            EnumSet.of(WORKER),
+            "How long a partition must stay unchanged before its small files are merged.");
     public static final Setting<Duration> DRAIN_TIMEOUT = define(
             "drain-timeout",
             "DURATION",

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public final class ValueParsers {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) ?(ms|s|min)");
-    private static final Pattern SIZE = Pattern.compile("(\\d{1,6}) ?([kmgt])(i?b)?", Pattern.CASE_INSENSITIVE);
+    private static final Pattern SIZE = Pattern.compile("([1-9]\\d{0,5}) ?([kmgt])(i?b)?", Pattern.CASE_INSENSITIVE);
 
     private ValueParsers() {}
 

@@ -1,0 +1,110 @@
+package io.nyala.cli;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The commands that manage the workers of a running cluster. */
+@Command(name = "node", description = "Manages the workers of a running cluster.")
+final class NodeCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
+    private static final String COUNT_FILES = "SELECT count(*) FROM system.files WHERE ? = ANY (replicas)";
+
+    @Command(
+            name = "remove",
+            description = "Retires a worker for good. A running worker first hands over its files, and then exits.")
+    void removeWorker(
+            @Mixin ConnectionOptions options,
+            @Parameters(paramLabel = "NAME", description = "The worker's name.") String name)
+            throws SQLException, InterruptedException {
+        try (Connection connection = options.openConnection("nyala node remove")) {
+            String state = queryText(
+                    connection, "SELECT coalesce(min(state), 'unknown') FROM system.nodes WHERE name = ?", name);
+            if (state.equals("unknown") && queryCount(connection, COUNT_FILES, name) == 0) {
+                throw new NyalaException(SqlState.UNDEFINED_OBJECT, "the cluster has no worker named " + name)
+                        .withHint("SELECT name FROM system.nodes lists the workers.");
+            }
+            if (queryCount(
+                            connection,
+                            "SELECT count(*) FROM system.nodes WHERE name <> ? AND state = 'alive' AND lifecycle = 'active'",
+                            name)
+                    == 0) {
+                throw new NyalaException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "cannot remove " + name + ": no other worker is alive");
+            }
+            if (state.equals("alive")) {
+                setLifecycle(connection, name, "draining");
+                awaitHandover(connection, name);
+            } else {
+                requireOtherReplicas(connection, name);
+            }
+            setLifecycle(connection, name, "removed");
+            System.out.println("Removed " + name + ".");
+        }
+    }
+
+    private static void requireOtherReplicas(Connection connection, String name) throws SQLException {
+        long fileCount = queryCount(connection, COUNT_FILES + " AND live_replica_count = 0", name);
+        if (fileCount > 0) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "cannot remove %s: %d of its files have no replica on a live worker"
+                                    .formatted(name, fileCount))
+                    .withHint("Start a worker that has them, or drop their partitions; system.files lists them.");
+        }
+    }
+
+    private static void awaitHandover(Connection connection, String name) throws SQLException, InterruptedException {
+        long previousCount = Long.MAX_VALUE;
+        long progressNanos = System.nanoTime();
+        for (long fileCount = queryCount(connection, COUNT_FILES, name);
+                fileCount > 0;
+                fileCount = queryCount(connection, COUNT_FILES, name)) {
+            if (fileCount < previousCount) {
+                System.out.println("Draining " + name + ": " + fileCount + " files left");
+                previousCount = fileCount;
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+                throw new NyalaException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "%s has handed over no file for %d minutes"
+                                        .formatted(name, PROGRESS_TIMEOUT.toMinutes()))
+                        .withHint("It keeps draining; check the workers' logs and run this command again.");
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** The commit does not wait for the witnesses, because the worker may be one whose loss blocks them. */
+    private static void setLifecycle(Connection connection, String name, String lifecycle) throws SQLException {
+        try (PreparedStatement setting = connection.prepareStatement("SET sync_mode = off");
+                PreparedStatement call = connection.prepareStatement("CALL system.set_worker_lifecycle(?, ?)")) {
+            setting.execute();
+            call.setString(1, name);
+            call.setString(2, lifecycle);
+            call.execute();
+        }
+    }
+
+    private static long queryCount(Connection connection, String sql, String name) throws SQLException {
+        return Long.parseLong(queryText(connection, sql, name));
+    }
+
+    private static String queryText(Connection connection, String sql, String name) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setString(1, name);
+            ResultSet result = statement.executeQuery();
+            result.next();
+            return result.getString(1);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.nyala.daemon;
+
+import io.nyala.coordinator.proto.QueryInfo;
+import io.prometheus.metrics.core.metrics.Histogram;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Counts the statements that this worker has coordinated. */
+final class QueryMetrics {
+    private final Histogram durations = Histogram.builder()
+            .name("nyala_query_duration_seconds")
+            .help("The duration of the statements that this worker coordinated")
+            .labelNames("state")
+            .classicOnly()
+            .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 15, 60, 600)
+            .withoutExemplars()
+            .build();
+    private final LongAdder retryCount = new LongAdder();
+    private final LongAdder scannedRowCount = new LongAdder();
+
+    void recordQuery(QueryInfo query) {
+        durations.labelValues(query.getState()).observe(query.getElapsedNanos() / 1e9);
+        retryCount.add(Math.max(0, query.getAttemptCount() - 1));
+        scannedRowCount.add(query.getScannedRowCount());
+    }
+
+    void addTo(Metrics metrics) {
+        metrics.addSnapshot(durations.collect());
+        metrics.addCounter(
+                "nyala_query_extra_attempts",
+                "Retries and hedged attempts of this worker's statements",
+                retryCount.doubleValue());
+        metrics.addCounter(
+                "nyala_query_scanned_rows",
+                "Rows scanned on all nodes for this worker's statements",
+                scannedRowCount.doubleValue());
+    }
+}
