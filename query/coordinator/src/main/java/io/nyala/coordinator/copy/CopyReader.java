@@ -3,9 +3,9 @@ package io.nyala.coordinator.copy;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.PgValueFormat;
 import io.nyala.coordinator.format.Utf8;
+import io.nyala.coordinator.session.TableWriter;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.Evaluator;
 import io.nyala.function.ExpressionCompiler;
@@ -175,8 +175,7 @@ public final class CopyReader implements Iterator<Batch> {
     private void checkNotNull(Column column, Vector values) {
         for (int row = 0; column.notNull() && row < values.size(); row++) {
             if (values.isNull(row)) {
-                String message = "null value in column \"" + column.name() + "\" violates not-null constraint";
-                throw addLocation(new NyalaException(SqlState.NOT_NULL_VIOLATION, message), "line " + lineNumbers[row]);
+                throw addLocation(TableWriter.createNotNullError(table, column), "line " + lineNumbers[row]);
             }
         }
     }

@@ -1,10 +1,13 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.attempt.QueryResult;
 import io.nyala.coordinator.attempt.RunOptions;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.execution.write.WriteResult;
+import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
@@ -14,6 +17,7 @@ import io.nyala.plan.VirtualTable;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,7 +46,7 @@ public final class TableWriter {
                 .toList();
         Expression.Column output = scope.columnAllocator().allocateColumn("files", DataType.BYTEA);
         PlanNode write = new PlanNode.TableWrite(
-                input,
+                addNotNullChecks(input, inputColumns),
                 table.getId(),
                 writtenColumns,
                 columns.stream().map(Column::name).toList(),
@@ -77,6 +81,32 @@ public final class TableWriter {
         if (!result.files().isEmpty()) {
             context.addChange(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
         }
+    }
+
+    public static NyalaException createNotNullError(TableMetadata table, Column column) {
+        return new NyalaException(
+                SqlState.NOT_NULL_VIOLATION,
+                "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                        .formatted(column.name(), table.getName()));
+    }
+
+    /** The failing call is volatile, so the optimizer cannot move it below a filter or a join of input. */
+    private PlanNode addNotNullChecks(PlanNode input, List<Expression.Column> inputColumns) {
+        List<Expression> conditions = new ArrayList<>();
+        List<Expression> failures = new ArrayList<>();
+        for (int index = 0; index < inputColumns.size(); index++) {
+            Column column = table.getColumns().get(index);
+            if (column.notNull()) {
+                Expression message =
+                        new Expression.Literal(createNotNullError(table, column).getMessage(), DataType.TEXT);
+                conditions.add(new Expression.IsNull(inputColumns.get(index)));
+                failures.add(FunctionRegistry.resolveCall("$not_null_violation", List.of(message)));
+            }
+        }
+        return conditions.isEmpty()
+                ? input
+                : new PlanNode.Filter(
+                        input, new Expression.Case(conditions, failures, Expression.Literal.TRUE, DataType.BOOLEAN));
     }
 
     private record ClientRows(List<Column> columns, Iterable<Batch> batches, double estimatedRowCount)

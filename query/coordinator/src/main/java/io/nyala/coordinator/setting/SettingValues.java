@@ -4,21 +4,38 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.TextFormat;
 import io.nyala.optimizer.OptionalRule;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Parsers of the settings whose values have a structure. */
 final class SettingValues {
+    private static final Pattern LIST_ENTRY =
+            Pattern.compile("\\G\\s*(?:\"((?:[^\"]++|\"\")*+)\"|([^,\\s\"]++))\\s*(,|$)");
+
     private SettingValues() {}
 
     /** Splits a comma-separated list of identifiers, folding the unquoted ones to lower case. */
     static List<String> splitIdentifiers(String name, String text) {
-        return SqlNames.splitNames(text, ',')
-                .orElseThrow(() -> SettingParser.createValueError(
-                        name, text, "The value must be a comma-separated list of names."));
+        List<String> identifiers = new ArrayList<>();
+        Matcher matcher = LIST_ENTRY.matcher(text);
+        boolean isComplete = text.isBlank();
+        while (!isComplete && matcher.find()) {
+            identifiers.add(
+                    matcher.group(1) != null
+                            ? matcher.group(1).replace("\"\"", "\"")
+                            : matcher.group(2).toLowerCase(Locale.ROOT));
+            isComplete = matcher.group(3).isEmpty();
+        }
+        if (!isComplete) {
+            throw SettingParser.createValueError(name, text, "The value must be a comma-separated list of names.");
+        }
+        return identifiers;
     }
 
     static String checkSearchPath(String name, String text) {

@@ -1,8 +1,6 @@
 package io.nyala.coordinator.statement;
 
 import io.nyala.analyzer.AnalyzedQuery;
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Scope;
@@ -117,10 +115,7 @@ final class InsertCommand implements Explainable {
                 row[index] = ConstantFolder.evaluateConstant(expressions.get(index), evaluationContext);
                 Column column = table.getColumns().get(index);
                 if (row[index] == null && column.notNull()) {
-                    throw new NyalaException(
-                            SqlState.NOT_NULL_VIOLATION,
-                            "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                                    .formatted(column.name(), table.getName()));
+                    throw TableWriter.createNotNullError(table, column);
                 }
             }
             rows.add(Arrays.asList(row));

@@ -7,7 +7,7 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
 import io.nyala.coordinator.system.CatalogView;
-import io.nyala.coordinator.system.Identifiers;
+import io.nyala.function.text.SqlQuoting;
 import io.nyala.parser.ast.Statement;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,7 +20,7 @@ final class SettingStatements {
     static CommandResult setVariable(Statement.SetVariable set, StatementContext context) {
         Setting setting = Setting.getByName(set.name());
         Stream<String> values = set.values().stream()
-                .map(value -> setting == Setting.SEARCH_PATH ? Identifiers.quoteIdentifier(value) : value);
+                .map(value -> setting == Setting.SEARCH_PATH ? SqlQuoting.quoteIdentifier(value) : value);
         changeSetting(
                 context,
                 setting,

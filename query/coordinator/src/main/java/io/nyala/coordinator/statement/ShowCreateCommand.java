@@ -5,7 +5,7 @@ import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
-import io.nyala.coordinator.system.Identifiers;
+import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.TableMetadata;
@@ -28,8 +28,8 @@ record ShowCreateCommand(Statement.ShowCreate show) implements Command {
     public CommandResult execute(StatementContext context) {
         CatalogView catalog = context.getScope().catalog();
         Relation relation = catalog.getRelation(show.name());
-        String name = Identifiers.quoteIdentifier(catalog.getSnapshot().getSchemaName(relation)) + "."
-                + Identifiers.quoteIdentifier(relation.getName());
+        String name = SqlQuoting.quoteIdentifier(catalog.getSnapshot().getSchemaName(relation)) + "."
+                + SqlQuoting.quoteIdentifier(relation.getName());
         String statement = switch (relation) {
             case ViewMetadata view ->
                 "CREATE VIEW " + name + " " + formatNames(view.getColumns()) + " AS\n"
@@ -47,12 +47,12 @@ record ShowCreateCommand(Statement.ShowCreate show) implements Command {
     }
 
     private static String formatColumn(Column column) {
-        return Identifiers.quoteIdentifier(column.name()) + " " + column.type() + (column.notNull() ? " NOT NULL" : "");
+        return SqlQuoting.quoteIdentifier(column.name()) + " " + column.type() + (column.notNull() ? " NOT NULL" : "");
     }
 
     private static String formatNames(List<Column> columns) {
         return columns.stream()
-                .map(column -> Identifiers.quoteIdentifier(column.name()))
+                .map(column -> SqlQuoting.quoteIdentifier(column.name()))
                 .collect(Collectors.joining(", ", "(", ")"));
     }
 }

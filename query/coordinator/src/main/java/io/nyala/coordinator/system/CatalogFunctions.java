@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
+import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Schema;
 import io.nyala.parser.Keywords;
 import io.nyala.vector.DataType;
@@ -61,7 +62,7 @@ record CatalogFunctions(CatalogView catalog) {
                 ObjectNames.formatOid(oid, _ -> PgTypes.findType(oid).map(DataType::toString));
             case "regnamespaceout" ->
                 ObjectNames.formatOid(
-                        oid, _ -> names.findSchema(oid).map(schema -> Identifiers.quoteIdentifier(schema.name())));
+                        oid, _ -> names.findSchema(oid).map(schema -> SqlQuoting.quoteIdentifier(schema.name())));
             case "regprocout" -> ObjectNames.formatOid(oid, CatalogTypes::findFunctionName);
             case "format_type" ->
                 PgTypes.findType(oid)

@@ -3,11 +3,10 @@ package io.nyala.coordinator.system;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.setting.SqlNames;
+import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Schema;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
@@ -19,17 +18,15 @@ record ObjectNames(CatalogView catalog) {
     }
 
     CatalogRelation getRelation(String text) {
-        return findRelation(text)
-                .orElseThrow(() -> CatalogView.createUndefinedRelationError(
-                        new QualifiedName(parseName(text).parts(), 0)));
+        return findRelation(text).orElseThrow(() -> CatalogView.createUndefinedRelationError(parseName(text)));
     }
 
     Optional<String> formatRelation(long oid) {
         return catalog.findAnyRelation(oid)
                 .map(relation -> (catalog.isVisible(relation)
                                 ? ""
-                                : Identifiers.quoteIdentifier(relation.schema().name()) + ".")
-                        + Identifiers.quoteIdentifier(relation.name()));
+                                : SqlQuoting.quoteIdentifier(relation.schema().name()) + ".")
+                        + SqlQuoting.quoteIdentifier(relation.name()));
     }
 
     Optional<Schema> findSchema(String name) {
@@ -80,9 +77,10 @@ record ObjectNames(CatalogView catalog) {
     }
 
     static QualifiedName parseName(String text) {
-        List<String> parts = SqlNames.splitNames(text, '.')
-                .filter(names -> !names.isEmpty())
-                .orElseThrow(() -> new NyalaException(SqlState.INVALID_NAME, "invalid name syntax: \"" + text + "\""));
-        return new QualifiedName(parts, 0);
+        try {
+            return new QualifiedName(SqlParser.parseQualifiedName(text).parts(), 0);
+        } catch (NyalaException e) {
+            throw new NyalaException(SqlState.INVALID_NAME, "invalid name syntax: \"" + text + "\"", e);
+        }
     }
 }

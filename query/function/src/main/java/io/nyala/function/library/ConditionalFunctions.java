@@ -1,5 +1,7 @@
 package io.nyala.function.library;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.cast.Coercions;
 import io.nyala.function.cast.CommonTypes;
@@ -53,6 +55,13 @@ final class ConditionalFunctions {
                 .declare("num_nonnulls(any...) int4", "The number of arguments that are not NULL.")
                 .acceptNulls()
                 .evaluateRows(row -> row.getCount() - Collections.frequency(row.getValues(), null));
+        FUNCTIONS
+                .declare("$not_null_violation(text) bool", "Fails a write with the given message.")
+                .markInternal()
+                .markVolatile()
+                .evaluateRows(row -> {
+                    throw new NyalaException(SqlState.NOT_NULL_VIOLATION, row.getString(0));
+                });
     }
 
     private ConditionalFunctions() {}

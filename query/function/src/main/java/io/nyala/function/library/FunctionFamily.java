@@ -13,7 +13,7 @@ public enum FunctionFamily {
     MATH("Mathematics", """
             sqrt |/ cbrt ||/ exp ln log log10 power pow ^ pi random div factorial gcd lcm degrees radians sin cos tan \
             cot asin acos atan atan2 sinh cosh tanh"""),
-    CONDITIONAL("Conditional", "coalesce nullif greatest least num_nulls num_nonnulls"),
+    CONDITIONAL("Conditional", "coalesce nullif greatest least num_nulls num_nonnulls $not_null_violation"),
     STRING("Strings", """
             || $concat $pad length char_length character_length octet_length bit_length lower upper substring substr \
             left right btrim ltrim rtrim position strpos starts_with ^@ replace split_part"""),
