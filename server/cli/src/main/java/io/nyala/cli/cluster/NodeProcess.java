@@ -79,6 +79,8 @@ public final class NodeProcess {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         Optional.ofNullable(System.getProperty(OPTIONS_FILE_PROPERTY)).ifPresent(file -> command.add("@" + file));
         command.add("@" + optionsFile);
+        // bin/build keeps a build directory while a command line names it.
+        command.add("-Dnyala.build=" + System.getProperty("nyala.build", ""));
 
         command.addAll(List.of(DaemonMain.class.getName(), node.role().getLabel(), configFile.toString()));
         ProcessBuilder builder = new ProcessBuilder(command)
