@@ -4,6 +4,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.storage.external.PartitionPath.ValueParser;
 import io.nyala.storage.local.OpenFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,8 +41,11 @@ public interface FileStore {
      * Links the Parquet tree at relativePath under each worker's import directory into the store, and adds missing
      * replicas. The caller commits the result together with writeId, or aborts writeId. Cancelling the future stops
      * the import.
+     *
+     * @param parser parses the values of column=value directories
      */
-    CompletableFuture<Change.AddFiles> importFiles(TableMetadata table, String relativePath, long writeId);
+    CompletableFuture<Change.AddFiles> importFiles(
+            TableMetadata table, String relativePath, long writeId, ValueParser parser);
 
     /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
     Executor getFileExecutor();

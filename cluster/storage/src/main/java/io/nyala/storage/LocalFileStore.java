@@ -7,6 +7,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.storage.external.PartitionPath.ValueParser;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
@@ -68,7 +69,8 @@ public final class LocalFileStore implements FileStore {
     }
 
     @Override
-    public CompletableFuture<Change.AddFiles> importFiles(TableMetadata table, String relativePath, long writeId) {
+    public CompletableFuture<Change.AddFiles> importFiles(
+            TableMetadata table, String relativePath, long writeId, ValueParser parser) {
         return CompletableFuture.failedFuture(
                 new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "importing files requires a cluster"));
     }

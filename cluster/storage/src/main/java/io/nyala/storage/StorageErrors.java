@@ -8,6 +8,15 @@ import java.io.IOException;
 public final class StorageErrors {
     private StorageErrors() {}
 
+    /** Returns error with the name of the user's file in front of its message. */
+    public static NyalaException addFileName(String path, Throwable error) {
+        NyalaException cause = error instanceof IOException ioError
+                ? new NyalaException(SqlState.IO_ERROR, ioError.toString(), ioError)
+                : NyalaException.from(error);
+        return new NyalaException(cause.getSqlState(), "file \"" + path + "\": " + cause.getMessage(), cause)
+                .withHint(cause.getHint());
+    }
+
     /** Java reports ENOSPC and EDQUOT only through the message. */
     public static NyalaException createWriteError(IOException cause) {
         String message = String.valueOf(cause.getMessage());

@@ -7,6 +7,9 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.external.ImportServer;
+import io.nyala.storage.external.PartitionPath.ValueParser;
+import io.nyala.storage.external.TableImport;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
@@ -23,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +62,8 @@ public final class StorageService implements FileStore, AutoCloseable {
             throws IOException {
         StorageService service = new StorageService(config, new Peers(transport, membership, metadata));
         service.server.registerHandlers(_ -> {});
+        new ImportServer(config.importDirectory(), service.peers, service.directory, service.fileExecutor)
+                .registerHandlers(service.blockingExecutor);
         return service;
     }
 
@@ -95,8 +101,17 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Change.AddFiles> importFiles(TableMetadata table, String relativePath, long writeId) {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    public CompletableFuture<Change.AddFiles> importFiles(
+            TableMetadata table, String relativePath, long writeId, ValueParser parser) {
+        CompletableFuture<Change.AddFiles> result = new CompletableFuture<>();
+        Future<?> task = blockingExecutor.submit(() -> result.completeAsync(
+                () -> new TableImport(peers, replicator, table, writeId, parser).importFiles(relativePath),
+                Runnable::run));
+        result.exceptionally(_ -> {
+            task.cancel(result.isCancelled());
+            return null;
+        });
+        return result;
     }
 
     @Override

@@ -11,7 +11,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
@@ -70,10 +72,14 @@ public final class ReplicaDirectory {
         registerFile(fileId);
     }
 
-    /** Adds a replica that shares the content of source, which must be on the same file system. */
+    /** Adds a replica as a hard link to source, or as a copy if source is on another file system or at its link limit. */
     public void linkFile(long fileId, Path source) throws IOException {
-        Files.createLink(getPath(fileId), source);
         registerFile(fileId);
+        try {
+            Files.createLink(getPath(fileId), source);
+        } catch (FileSystemException e) {
+            Files.copy(source, getPath(fileId), LinkOption.NOFOLLOW_LINKS);
+        }
     }
 
     public void syncDirectory() throws IOException {

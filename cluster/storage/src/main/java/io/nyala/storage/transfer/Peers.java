@@ -1,5 +1,7 @@
 package io.nyala.storage.transfer;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
@@ -9,6 +11,8 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** The cluster as the parts of the store see it. */
 public record Peers(RpcTransport transport, MembershipService membership, MetadataService metadata) {
@@ -31,6 +35,15 @@ public record Peers(RpcTransport transport, MembershipService membership, Metada
     public boolean isAlive(String workerName) {
         WorkerInfo worker = membership.getView().findWorker(workerName);
         return worker != null && worker.state() == WorkerState.ALIVE;
+    }
+
+    public <T> CompletableFuture<T> sendRequest(
+            String workerName, int messageType, MessageLite request, Parser<T> parser, Duration timeout) {
+        try {
+            return getConnection(workerName).request(messageType, request, parser, timeout);
+        } catch (NyalaException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** Throws CONNECTION_FAILURE if the worker is unknown or dead. */

@@ -85,12 +85,7 @@ public final class ReplicaServer {
             return startCopy(request.build());
         }
         Duration timeout = BASE_COPY_TIMEOUT.plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
-        try {
-            return peers.getConnection(targetName)
-                    .request(Peers.COPY_MESSAGE, request.build(), Acknowledgement.parser(), timeout);
-        } catch (NyalaException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return peers.sendRequest(targetName, Peers.COPY_MESSAGE, request.build(), Acknowledgement.parser(), timeout);
     }
 
     /** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */

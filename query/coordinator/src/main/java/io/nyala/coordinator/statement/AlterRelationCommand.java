@@ -9,6 +9,8 @@ import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.TextFormat;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.NewFile;
@@ -114,7 +116,9 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
         Services services = context.getSession().getServices();
         long writeId = services.metadata().beginWrite();
         context.getTransaction().addWrite(writeId);
-        Change.AddFiles files = context.awaitResult(services.fileStore().importFiles(table, path, writeId));
+        EvaluationContext evaluation = context.getScope().evaluationContext();
+        Change.AddFiles files = context.awaitResult(services.fileStore()
+                .importFiles(table, path, writeId, (type, text) -> TextFormat.parseValue(type, text, evaluation)));
         context.getTransaction().labelWrite(table);
         context.addChange(files);
         long rowCount = files.files().stream().mapToLong(NewFile::rowCount).sum();

@@ -1,0 +1,106 @@
+package io.nyala.storage.external;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.StatisticsCollector;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.footer.RowGroup;
+import io.nyala.parquet.read.BatchFileReader;
+import io.nyala.parquet.read.BoundsVerifier;
+import io.nyala.parquet.read.ColumnReader;
+import io.nyala.storage.write.WriteLayout;
+import io.nyala.vector.Batch;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Values;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Reads a whole file before it is imported, so that no later query can fail on it or be misled by its statistics. */
+final class FileInspector {
+    private static final String REWRITE_HINT = "nyala load converts and rewrites such a file.";
+
+    /** @param keyValues the one nullable value of each partition key column that the file contains */
+    record Inspection(
+            long rowCount, ColumnMapping mapping, Map<Column, Object> keyValues, WriteStatistics statistics) {}
+
+    private final ParquetInput input;
+    private final ParquetFooter footer;
+    private final Map<Column, Object> keyValues = new HashMap<>();
+
+    private FileInspector(ParquetInput input) {
+        this.input = input;
+        footer = FooterParser.readFooter(input);
+    }
+
+    static Inspection inspectFile(ParquetInput input, WriteLayout layout) {
+        return new FileInspector(input).inspectColumns(layout);
+    }
+
+    private Inspection inspectColumns(WriteLayout layout) {
+        Map<Column, FileColumn.Supported> matches = ColumnMatcher.matchColumns(footer.schema(), layout.columns());
+        StatisticsCollector collector = new StatisticsCollector(layout.columns());
+        Map<Integer, String> namesByColumnId = new HashMap<>();
+        for (Column column : layout.columns()) {
+            FileColumn.Supported source = matches.get(column);
+            if (layout.partitionKey().contains(column)) {
+                if (source != null) {
+                    readColumn(column, source, vector -> recordKeyValue(column, vector));
+                }
+            } else if (source != null) {
+                int columnIndex = layout.columns().indexOf(column);
+                readColumn(column, source, vector -> collector.addVector(columnIndex, vector));
+                namesByColumnId.put(column.id(), source.name());
+            } else if (column.notNull() && footer.getRowCount() > 0) {
+                throw ValueValidator.createNullError(column);
+            }
+        }
+        return new Inspection(footer.getRowCount(), new ColumnMapping(namesByColumnId), keyValues, collector.build());
+    }
+
+    private void readColumn(Column column, FileColumn.Supported source, Consumer<FlatVector> consumer) {
+        ColumnReader reader;
+        try {
+            reader = new ColumnReader(source, column.type());
+        } catch (NyalaException e) {
+            throw e.withHint(REWRITE_HINT);
+        }
+        for (RowGroup rowGroup : footer.rowGroups()) {
+            BoundsVerifier verifier = new BoundsVerifier(reader, column.type(), input, rowGroup);
+            BatchFileReader batches = new BatchFileReader(input, List.of(rowGroup), List.of(reader));
+            for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+                FlatVector vector = batch.getColumn(0).toFlat();
+                ValueValidator.validateValues(column, vector);
+                if (!verifier.verifyRows(vector)) {
+                    throw new NyalaException(
+                                    SqlState.DATA_CORRUPTED,
+                                    "the statistics of column \"" + source.name() + "\" do not match its values")
+                            .withHint(REWRITE_HINT);
+                }
+                consumer.accept(vector);
+            }
+        }
+    }
+
+    private void recordKeyValue(Column column, FlatVector vector) {
+        if (!keyValues.containsKey(column)) {
+            keyValues.put(column, vector.getValue(column.type(), 0));
+        }
+        Object expected = keyValues.get(column);
+        for (int row = 0; row < vector.size(); row++) {
+            if (Values.compareValues(vector.getValue(column.type(), row), expected) != 0) {
+                throw new NyalaException(
+                                SqlState.DATA_EXCEPTION,
+                                "it has more than one value of partition key column \"" + column.name() + "\"")
+                        .withHint(REWRITE_HINT);
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.nyala.storage.external;
+
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.ColumnSketch;
+import io.nyala.metadata.FileCodec;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.storage.external.FileInspector.Inspection;
+import io.nyala.storage.proto.ImportLink;
+import io.nyala.storage.proto.InspectedFile;
+import io.nyala.storage.proto.LinkImportRequest;
+import io.nyala.storage.proto.LinkImportResponse;
+import io.nyala.storage.write.WriteLayout;
+import io.nyala.vector.ValueCodec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Conversions to and from the messages of IMPORT FILES. */
+final class ImportMessages {
+    private ImportMessages() {}
+
+    /** Returns a request without links. */
+    static LinkImportRequest encodeLayout(WriteLayout layout) {
+        LinkImportRequest.Builder request = LinkImportRequest.newBuilder();
+        for (Column column : layout.columns()) {
+            request.addColumnsBuilder()
+                    .setId(column.id())
+                    .setName(column.name())
+                    .addAllType(ValueCodec.encodeType(column.type()))
+                    .setNotNull(column.notNull());
+        }
+        layout.partitionKey().forEach(column -> request.addPartitionColumnIds(column.id()));
+        return request.build();
+    }
+
+    /** The partition key of the result is in column order. */
+    static WriteLayout decodeLayout(LinkImportRequest request) {
+        List<Column> columns = request.getColumnsList().stream()
+                .map(column -> new Column(
+                        column.getId(),
+                        column.getName(),
+                        ValueCodec.decodeType(column.getTypeList()),
+                        column.getNotNull()))
+                .toList();
+        return new WriteLayout(
+                columns,
+                columns.stream()
+                        .filter(column -> request.getPartitionColumnIdsList().contains(column.id()))
+                        .toList());
+    }
+
+    /** Collects inspections. Thread-safe. */
+    static final class ResponseBuilder {
+        private final LinkImportResponse.Builder response = LinkImportResponse.newBuilder();
+        private final Map<ColumnMapping, Integer> mappingIndexes = new HashMap<>();
+        private WriteStatistics statistics = WriteStatistics.EMPTY;
+
+        synchronized void addFile(ImportLink link, Inspection inspection) {
+            int mappingIndex = mappingIndexes.computeIfAbsent(inspection.mapping(), mapping -> {
+                response.addMappingsBuilder().putAllNamesByColumnId(mapping.namesByColumnId());
+                return response.getMappingsCount() - 1;
+            });
+            InspectedFile.Builder file = InspectedFile.newBuilder()
+                    .setFileId(link.getFileId())
+                    .setRowCount(inspection.rowCount())
+                    .setMappingIndex(mappingIndex);
+            inspection
+                    .keyValues()
+                    .forEach(
+                            (column, value) -> file.putKeyValuesByColumnId(column.id(), ValueCodec.encodeValue(value)));
+            response.addFiles(file);
+            if (link.getStatisticsWeight() > 0) {
+                statistics =
+                        statistics.mergeStatistics(multiplyCounts(inspection.statistics(), link.getStatisticsWeight()));
+            }
+        }
+
+        synchronized LinkImportResponse build() {
+            return response.setStatistics(FileCodec.encodeStatistics(statistics))
+                    .build();
+        }
+
+        private static WriteStatistics multiplyCounts(WriteStatistics statistics, int factor) {
+            Map<Integer, ColumnSketch> sketches = new HashMap<>(statistics.sketchesByColumnId());
+            sketches.replaceAll((_, sketch) -> new ColumnSketch(
+                    sketch.rowCount() * factor,
+                    sketch.nullCount() * factor,
+                    sketch.minimum(),
+                    sketch.maximum(),
+                    sketch.distinctSketch()));
+            return new WriteStatistics(sketches);
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package io.nyala.storage.external;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.nyala.common.DurableFiles;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.FileIds;
+import io.nyala.parquet.ChannelInput;
+import io.nyala.rpc.Connection;
+import io.nyala.storage.StorageErrors;
+import io.nyala.storage.external.FileInspector.Inspection;
+import io.nyala.storage.external.SourceTree.SourceFile;
+import io.nyala.storage.local.BlockChecksums;
+import io.nyala.storage.local.ChecksumFiles;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.proto.ImportEntry;
+import io.nyala.storage.proto.ImportLink;
+import io.nyala.storage.proto.LinkImportRequest;
+import io.nyala.storage.proto.LinkImportResponse;
+import io.nyala.storage.proto.ListImportRequest;
+import io.nyala.storage.proto.ListImportResponse;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.write.WriteLayout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** One worker's part of IMPORT FILES: listing its tree, then linking and inspecting the files that it is told to. */
+public final class ImportServer {
+    private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
+
+    /** Equal for hard links to one file, whose content therefore needs to be read only once. */
+    private record Inode(Object fileKey, long sizeBytes, FileTime modifiedTime) {
+        Inode(BasicFileAttributes attributes) {
+            this(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+        }
+    }
+
+    private record InspectionKey(Inode inode, WriteLayout layout) {}
+
+    @FunctionalInterface
+    private interface FileTask<T> {
+        void run(T item, int index) throws IOException;
+    }
+
+    private final Path importDirectory;
+    private final Peers peers;
+    private final ReplicaDirectory directory;
+    private final Executor fileExecutor;
+    private final Cache<Inode, BlockChecksums> checksums = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+            .weigher((Inode _, BlockChecksums value) -> 256 + 4 * value.blockChecksums().length)
+            .expireAfterAccess(Duration.ofMinutes(10))
+            .executor(Runnable::run)
+            .build();
+    private final Cache<InspectionKey, Inspection> inspections = Caffeine.newBuilder()
+            .maximumSize(256)
+            .softValues()
+            .executor(Runnable::run)
+            .build();
+
+    public ImportServer(Path importDirectory, Peers peers, ReplicaDirectory directory, Executor fileExecutor) {
+        this.importDirectory = importDirectory;
+        this.peers = peers;
+        this.directory = directory;
+        this.fileExecutor = fileExecutor;
+    }
+
+    public void registerHandlers(Executor blockingExecutor) {
+        peers.transport().registerHandler(Peers.LIST_IMPORT_MESSAGE, message -> {
+            ListImportRequest request = message.parsePayload(ListImportRequest.parser());
+            message.respondWhenComplete(CompletableFuture.supplyAsync(
+                    () -> listFiles(request.getPath(), message.getConnection()), blockingExecutor));
+        });
+        peers.transport().registerHandler(Peers.LINK_IMPORT_MESSAGE, message -> {
+            LinkImportRequest request = message.parsePayload(LinkImportRequest.parser());
+            message.respondWhenComplete(
+                    CompletableFuture.supplyAsync(() -> linkFiles(request, message.getConnection()), blockingExecutor));
+        });
+    }
+
+    private ListImportResponse listFiles(String relativePath, Connection client) {
+        try {
+            Path requested = importDirectory.resolve(relativePath);
+            if (!Files.exists(requested)) {
+                return ListImportResponse.getDefaultInstance();
+            }
+            Path root = requested.toRealPath();
+            Path base = importDirectory.toRealPath();
+            if (!root.startsWith(base)) {
+                throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "it leads out of the import directory");
+            }
+            List<SourceFile> files =
+                    Futures.awaitResult(CompletableFuture.supplyAsync(() -> listTree(root), fileExecutor));
+            ImportEntry[] entries = new ImportEntry[files.size()];
+            runInParallel(
+                    files,
+                    client,
+                    (file, index) -> entries[index] = ImportEntry.newBuilder()
+                            .setPath(Path.of(relativePath)
+                                    .resolve(root.relativize(file.path()))
+                                    .toString())
+                            .setSizeBytes(file.attributes().size())
+                            .setChecksum(getChecksums(file.path(), new Inode(file.attributes()))
+                                    .fileChecksum())
+                            .build());
+            return ListImportResponse.newBuilder()
+                    .setPathExists(true)
+                    .addAllEntries(List.of(entries))
+                    .build();
+        } catch (IOException | NyalaException e) {
+            throw StorageErrors.addFileName(relativePath, e);
+        }
+    }
+
+    private static List<SourceFile> listTree(Path root) {
+        try {
+            return SourceTree.listFiles(root, Set.of());
+        } catch (IOException e) {
+            throw new NyalaException(SqlState.IO_ERROR, e.toString(), e);
+        }
+    }
+
+    private LinkImportResponse linkFiles(LinkImportRequest request, Connection client) {
+        WriteLayout layout = ImportMessages.decodeLayout(request);
+        long writeId = FileIds.getWriteId(request.getLinks(0).getFileId());
+        ImportMessages.ResponseBuilder response = new ImportMessages.ResponseBuilder();
+        Set<Inode> syncedInodes = ConcurrentHashMap.newKeySet();
+        try {
+            runInParallel(request.getLinksList(), client, (link, _) -> {
+                try {
+                    Inode inode = linkFile(link, writeId, syncedInodes);
+                    if (link.getShouldInspect()) {
+                        response.addFile(link, inspectFile(directory.getPath(link.getFileId()), inode, layout));
+                    }
+                } catch (IOException | NyalaException e) {
+                    throw StorageErrors.addFileName(link.getEntry().getPath(), e);
+                }
+            });
+            directory.syncDirectory();
+            return response.build();
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        }
+    }
+
+    private Inode linkFile(ImportLink link, long writeId, Set<Inode> syncedInodes) throws IOException {
+        ImportEntry entry = link.getEntry();
+        Path path = directory.getPath(link.getFileId());
+        directory.linkFile(link.getFileId(), importDirectory.resolve(entry.getPath()));
+        // The deletion record of a closed write has been applied already, and would not remove this link.
+        if (peers.metadata().getSnapshot().isWriteClosed(writeId)) {
+            directory.deleteFile(link.getFileId());
+            throw new NyalaException(SqlState.QUERY_CANCELED, "the import was aborted");
+        }
+        BasicFileAttributes attributes =
+                Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        Inode inode = new Inode(attributes);
+        BlockChecksums actual = attributes.isRegularFile() ? getChecksums(path, inode) : null;
+        if (actual == null
+                || !actual.matchesFile(new FileIdentity(link.getFileId(), entry.getSizeBytes(), entry.getChecksum()))) {
+            throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "it changed during the import");
+        }
+        if (syncedInodes.add(inode)) {
+            DurableFiles.syncPath(path);
+        }
+        ChecksumFiles.saveChecksums(path, actual);
+        return inode;
+    }
+
+    private Inspection inspectFile(Path path, Inode inode, WriteLayout layout) throws IOException {
+        InspectionKey key = new InspectionKey(inode, layout);
+        Inspection inspection = inspections.getIfPresent(key);
+        if (inspection == null) {
+            try (ChannelInput input = new ChannelInput(path)) {
+                inspection = FileInspector.inspectFile(input, layout);
+            }
+            inspections.put(key, inspection);
+        }
+        return inspection;
+    }
+
+    private BlockChecksums getChecksums(Path path, Inode inode) throws IOException {
+        BlockChecksums value = checksums.getIfPresent(inode);
+        if (value == null) {
+            value = ChecksumFiles.computeChecksums(path);
+            checksums.put(inode, value);
+        }
+        return value;
+    }
+
+    /** Submits a few short tasks at a time, so that other writes share the executor, and stops at the first error. */
+    private <T> void runInParallel(List<T> items, Connection client, FileTask<T> task) {
+        int sliceSize = Math.clamp(items.size() / (8 * PARALLELISM), 1, 32);
+        IntStream.range(0, Math.ceilDiv(items.size(), sliceSize))
+                .boxed()
+                .gather(Gatherers.mapConcurrent(PARALLELISM, slice -> {
+                    int endIndex = Math.min(items.size(), (slice + 1) * sliceSize);
+                    Runnable sliceTask = () -> runSlice(items, slice * sliceSize, endIndex, client, task);
+                    Futures.awaitResult(CompletableFuture.runAsync(sliceTask, fileExecutor));
+                    return slice;
+                }))
+                .forEach(_ -> {});
+    }
+
+    private static <T> void runSlice(List<T> items, int firstIndex, int endIndex, Connection client, FileTask<T> task) {
+        try {
+            for (int index = firstIndex; index < endIndex; index++) {
+                if (!client.isOpen()) {
+                    throw new NyalaException(SqlState.QUERY_CANCELED, "the coordinator of the import has gone");
+                }
+                task.run(items.get(index), index);
+            }
+        } catch (IOException e) {
+            throw new NyalaException(SqlState.IO_ERROR, e.toString(), e);
+        }
+    }
+}

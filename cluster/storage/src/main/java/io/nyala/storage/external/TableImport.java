@@ -1,0 +1,307 @@
+package io.nyala.storage.external;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.FileCodec;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.storage.StorageErrors;
+import io.nyala.storage.external.PartitionPath.ValueParser;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.proto.ImportEntry;
+import io.nyala.storage.proto.ImportLink;
+import io.nyala.storage.proto.InspectedFile;
+import io.nyala.storage.proto.LinkImportRequest;
+import io.nyala.storage.proto.LinkImportResponse;
+import io.nyala.storage.proto.ListImportRequest;
+import io.nyala.storage.proto.ListImportResponse;
+import io.nyala.storage.transfer.FileReplicator;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaPlacement;
+import io.nyala.storage.write.WriteLayout;
+import io.nyala.vector.ValueCodec;
+import io.nyala.vector.Values;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/**
+ * Coordinates one IMPORT FILES: every worker lists its tree; equal paths become one file; its holders link it and one
+ * of them inspects it; other workers copy the files that have too few holders.
+ */
+public final class TableImport {
+    /** Reading a large tree takes long. The connection's own watch detects a worker that has stopped. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofDays(2);
+
+    private static final int COPY_BATCH_FILE_COUNT = 64;
+    private static final int MAX_CONCURRENT_BATCHES = 64;
+
+    /** A file of the tree, with the workers that have it. */
+    private record Candidate(ImportEntry entry, List<String> holderNames) {}
+
+    private record Content(long sizeBytes, int checksum) {
+        Content(ImportEntry entry) {
+            this(entry.getSizeBytes(), entry.getChecksum());
+        }
+    }
+
+    private final Peers peers;
+    private final FileReplicator replicator;
+    private final TableMetadata table;
+    private final long writeId;
+    private final ValueParser parser;
+
+    public TableImport(Peers peers, FileReplicator replicator, TableMetadata table, long writeId, ValueParser parser) {
+        this.peers = peers;
+        this.replicator = replicator;
+        this.table = table;
+        this.writeId = writeId;
+        this.parser = parser;
+    }
+
+    /** Blocks until every file is durable on enough workers. */
+    public Change.AddFiles importFiles(String relativePath) {
+        List<Candidate> candidates = listFiles(normalizePath(relativePath));
+        List<Map<Column, Object>> pathValues = candidates.stream()
+                .map(candidate -> parsePathValues(candidate.entry.getPath()))
+                .toList();
+        Map<String, LinkImportRequest> requests = createLinkRequests(candidates);
+        List<NewFile> files = new ArrayList<>();
+        WriteStatistics statistics = WriteStatistics.EMPTY;
+        for (LinkImportResponse response : sendRequests(
+                        Peers.LINK_IMPORT_MESSAGE, requests, LinkImportResponse.parser())
+                .values()) {
+            statistics = statistics.mergeStatistics(FileCodec.decodeStatistics(response.getStatistics()));
+            List<ColumnMapping> mappings = response.getMappingsList().stream()
+                    .map(mapping -> new ColumnMapping(mapping.getNamesByColumnIdMap()))
+                    .toList();
+            for (InspectedFile file : response.getFilesList()) {
+                int index = (int) (file.getFileId() % FileIds.SEQUENCE_LIMIT);
+                ImportEntry entry = candidates.get(index).entry;
+                if (file.getRowCount() > 0) {
+                    files.add(new NewFile(
+                            file.getFileId(),
+                            entry.getSizeBytes(),
+                            file.getRowCount(),
+                            entry.getChecksum(),
+                            candidates.get(index).holderNames,
+                            mappings.get(file.getMappingIndex()),
+                            getPartitionValues(entry.getPath(), pathValues.get(index), file)));
+                }
+            }
+        }
+        return new Change.AddFiles(table.getId(), addMissingReplicas(files), statistics);
+    }
+
+    private static String normalizePath(String text) {
+        Path path = text.indexOf(0) < 0 ? Path.of(text).normalize() : null;
+        if (path == null || path.isAbsolute() || path.startsWith("..")) {
+            throw new NyalaException(
+                            SqlState.INSUFFICIENT_PRIVILEGE, "path \"" + text + "\" is outside the import directory")
+                    .withHint("Give a path relative to each worker's import directory, without \"..\".");
+        }
+        return path.toString();
+    }
+
+    private List<Candidate> listFiles(String path) {
+        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        Map<String, ListImportRequest> requests = new TreeMap<>();
+        ListImportRequest request = ListImportRequest.newBuilder().setPath(path).build();
+        for (WorkerInfo worker : peers.membership().getView().getWorkers()) {
+            if (snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED) {
+                requests.put(worker.name(), request);
+            }
+        }
+        Map<String, Candidate> candidates = new TreeMap<>();
+        Map<String, ListImportResponse> responses =
+                sendRequests(Peers.LIST_IMPORT_MESSAGE, requests, ListImportResponse.parser());
+        responses.forEach((workerName, response) ->
+                response.getEntriesList().forEach(entry -> addHolder(candidates, entry, workerName)));
+        if (candidates.isEmpty()) {
+            boolean pathExists = responses.values().stream().anyMatch(ListImportResponse::getPathExists);
+            throw new NyalaException(
+                    SqlState.UNDEFINED_FILE,
+                    "path \"%s\" %s in the import directory of any worker"
+                            .formatted(path, pathExists ? "has no data files" : "does not exist"));
+        }
+        return limitHolders(List.copyOf(candidates.values()), requests.keySet());
+    }
+
+    private static void addHolder(Map<String, Candidate> candidates, ImportEntry entry, String workerName) {
+        Candidate candidate =
+                candidates.computeIfAbsent(entry.getPath(), _ -> new Candidate(entry, new ArrayList<>(3)));
+        if (!candidate.entry.equals(entry)) {
+            throw new NyalaException(
+                            SqlState.DATA_EXCEPTION,
+                            "file \"%s\" differs between workers %s and %s"
+                                    .formatted(entry.getPath(), candidate.holderNames.getFirst(), workerName))
+                    .withHint("Files with the same path count as replicas. Give different files different names.");
+        } else if (candidates.size() > SourceTree.MAX_FILE_COUNT) {
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "one import cannot add more than " + SourceTree.MAX_FILE_COUNT + " files");
+        }
+        candidate.holderNames.add(workerName);
+    }
+
+    /** If more workers than needed have a file, as with a shared mount, spreads the files over them. */
+    private List<Candidate> limitHolders(List<Candidate> candidates, Set<String> workerNames) {
+        ReplicaPlacement placement = peers.createPlacement();
+        for (int index = 0; index < candidates.size(); index++) {
+            List<String> holderNames = candidates.get(index).holderNames;
+            if (holderNames.size() > placement.getTargetCount()) {
+                Set<String> otherNames = new HashSet<>(workerNames);
+                holderNames.forEach(otherNames::remove);
+                List<String> chosenNames = placement.chooseWorkers(writeId + index, List.of(), otherNames);
+                holderNames.retainAll(chosenNames.isEmpty() ? List.of(holderNames.getFirst()) : chosenNames);
+            }
+        }
+        return candidates;
+    }
+
+    private Map<String, LinkImportRequest> createLinkRequests(List<Candidate> candidates) {
+        Map<Content, Integer> countsByContent = new HashMap<>();
+        candidates.forEach(candidate -> countsByContent.merge(new Content(candidate.entry), 1, Integer::sum));
+        LinkImportRequest template = ImportMessages.encodeLayout(WriteLayout.of(table));
+        Map<String, LinkImportRequest.Builder> builders = new HashMap<>();
+        for (int index = 0; index < candidates.size(); index++) {
+            Candidate candidate = candidates.get(index);
+            String inspectorName = candidate.holderNames.get(
+                    Math.floorMod(candidate.entry.getChecksum(), candidate.holderNames.size()));
+            Integer weight = countsByContent.remove(new Content(candidate.entry));
+            for (String holderName : candidate.holderNames) {
+                builders.computeIfAbsent(holderName, _ -> template.toBuilder())
+                        .addLinks(ImportLink.newBuilder()
+                                .setEntry(candidate.entry)
+                                .setFileId(FileIds.createFileId(writeId, index))
+                                .setShouldInspect(holderName.equals(inspectorName))
+                                .setStatisticsWeight(weight == null ? 0 : weight));
+            }
+        }
+        return builders.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().build()));
+    }
+
+    private Map<Column, Object> parsePathValues(String path) {
+        try {
+            Map<Column, Object> values = PartitionPath.parseValues(path, table.getColumns(), parser);
+            for (Column column : values.keySet()) {
+                if (!table.getPartitionKey().contains(column)) {
+                    throw new NyalaException(
+                            SqlState.INVALID_COLUMN_REFERENCE,
+                            "its directory sets column \"" + column.name() + "\", which is not in the partition key");
+                }
+            }
+            return values;
+        } catch (NyalaException e) {
+            throw StorageErrors.addFileName(path, e);
+        }
+    }
+
+    private List<Object> getPartitionValues(String path, Map<Column, Object> pathValues, InspectedFile file) {
+        List<Object> values = new ArrayList<>(table.getPartitionKey().size());
+        for (Column column : table.getPartitionKey()) {
+            ByteString stored = file.getKeyValuesByColumnIdMap().get(column.id());
+            Object value = stored == null ? pathValues.get(column) : ValueCodec.decodeValue(stored);
+            boolean isInPath = pathValues.containsKey(column);
+            if (isInPath ? Values.compareValues(value, pathValues.get(column)) != 0 : stored == null) {
+                String problem =
+                        isInPath ? "its directory and its rows disagree on" : "neither its directory nor its rows set";
+                throw new NyalaException(
+                        SqlState.DATA_EXCEPTION,
+                        "file \"%s\": %s partition key column \"%s\"".formatted(path, problem, column.name()));
+            }
+            values.add(value);
+        }
+        return values;
+    }
+
+    private List<NewFile> addMissingReplicas(List<NewFile> files) {
+        int targetCount = peers.createPlacement().getTargetCount();
+        Map<Boolean, List<NewFile>> filesByCompleteness = files.stream()
+                .collect(Collectors.partitioningBy(file -> file.workerNames().size() >= targetCount));
+        List<NewFile> result = new ArrayList<>(filesByCompleteness.getOrDefault(true, List.of()));
+        List<List<NewFile>> batches = filesByCompleteness.getOrDefault(false, List.of()).stream()
+                .collect(Collectors.groupingBy(NewFile::workerNames))
+                .values()
+                .stream()
+                .flatMap(group -> group.stream().gather(Gatherers.windowFixed(COPY_BATCH_FILE_COUNT)))
+                .collect(Collectors.toCollection(ArrayList::new));
+        // Neighbouring batches have the same source and targets.
+        Collections.shuffle(batches);
+        batches.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_BATCHES, this::copyFiles))
+                .forEach(result::addAll);
+        return result;
+    }
+
+    private List<NewFile> copyFiles(List<NewFile> files) {
+        List<FileIdentity> identities = files.stream()
+                .map(file -> new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()))
+                .toList();
+        List<String> holderNames =
+                replicator.completeReplicas(identities, files.getFirst().workerNames());
+        return files.stream()
+                .map(file -> new NewFile(
+                        file.fileId(),
+                        file.sizeBytes(),
+                        file.rowCount(),
+                        file.checksum(),
+                        holderNames,
+                        file.columnMapping(),
+                        file.partitionValues()))
+                .toList();
+    }
+
+    /** Sends all requests at once, and fails as soon as one of them does. */
+    private <T> Map<String, T> sendRequests(
+            int messageType, Map<String, ? extends MessageLite> requests, Parser<T> responseParser) {
+        Map<String, CompletableFuture<T>> futures = new LinkedHashMap<>();
+        CompletableFuture<?> outcome = new CompletableFuture<>();
+        requests.forEach((workerName, request) -> futures.put(
+                workerName,
+                peers.sendRequest(workerName, messageType, request, responseParser, REQUEST_TIMEOUT)
+                        .whenComplete((_, error) -> {
+                            if (error != null) {
+                                outcome.completeExceptionally(addWorkerName(workerName, NyalaException.from(error)));
+                            }
+                        })));
+        CompletableFuture<?> all = CompletableFuture.allOf(futures.values().toArray(CompletableFuture[]::new));
+        all.thenRun(() -> outcome.complete(null));
+        Futures.awaitResult(outcome);
+        Map<String, T> responses = new LinkedHashMap<>();
+        futures.forEach((workerName, future) -> responses.put(workerName, future.resultNow()));
+        return responses;
+    }
+
+    private static NyalaException addWorkerName(String workerName, NyalaException error) {
+        boolean isUnreachable = error.getSqlState() == SqlState.CONNECTION_FAILURE;
+        return new NyalaException(
+                        error.getSqlState(), "import failed on worker " + workerName + ": " + error.getMessage(), error)
+                .withHint(isUnreachable ? "Every worker must be running for an import." : error.getHint());
+    }
+}

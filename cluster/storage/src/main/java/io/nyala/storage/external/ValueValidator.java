@@ -1,0 +1,132 @@
+package io.nyala.storage.external;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Column;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Int128Vector;
+import io.nyala.vector.Interval;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.ObjectVector;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.VectorBuilder;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.util.List;
+
+/** Checks what the rest of the engine assumes about stored values, and a file from elsewhere does not guarantee. */
+public final class ValueValidator {
+    private static final long MIN_DATE = LocalDate.of(-4713, 11, 24).toEpochDay();
+    private static final long MAX_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+    private static final long MAX_TIMESTAMP = LocalDate.of(294_247, 1, 1).toEpochDay() * Interval.MICROS_PER_DAY - 1;
+
+    private ValueValidator() {}
+
+    public static void validateValues(Column column, FlatVector vector) {
+        for (int row = 0; column.notNull() && row < vector.size(); row++) {
+            if (vector.isNull(row)) {
+                throw createNullError(column);
+            }
+        }
+        validateVector(column.name(), column.type(), vector);
+    }
+
+    public static NyalaException createNullError(Column column) {
+        return new NyalaException(
+                SqlState.NOT_NULL_VIOLATION,
+                "null value in column \"" + column.name() + "\" violates not-null constraint");
+    }
+
+    private static void validateVector(String name, DataType type, FlatVector vector) {
+        if (vector instanceof LongVector longs) {
+            validateLongs(name, type, longs);
+        } else if (vector instanceof Int128Vector numbers) {
+            validateWideNumbers(name, type, numbers);
+        } else if (vector instanceof BytesVector bytes && type.kind() != TypeKind.BYTEA) {
+            for (int row = 0; row < vector.size(); row++) {
+                if (!vector.isNull(row)) {
+                    validateText(name, type, bytes, row);
+                }
+            }
+        } else if (vector instanceof ObjectVector lists && type.kind() == TypeKind.ARRAY) {
+            VectorBuilder elements = VectorBuilder.create(type.getElementType(), vector.size());
+            for (int row = 0; row < vector.size(); row++) {
+                if (!vector.isNull(row)) {
+                    ((List<?>) lists.values()[row]).forEach(elements::appendValue);
+                }
+            }
+            validateVector(name, type.getElementType(), elements.build());
+        }
+    }
+
+    private static void validateLongs(String name, DataType type, LongVector vector) {
+        long maximum = switch (type.kind()) {
+            case SMALLINT -> Short.MAX_VALUE;
+            case NUMERIC -> Math.powExact(10L, type.precision()) - 1;
+            case DATE -> MAX_DATE;
+            case TIME -> Interval.MICROS_PER_DAY;
+            case TIMESTAMP, TIMESTAMPTZ -> MAX_TIMESTAMP;
+            default -> Long.MAX_VALUE;
+        };
+        long minimum = switch (type.kind()) {
+            case NUMERIC -> -maximum;
+            case DATE -> MIN_DATE;
+            case TIME -> 0;
+            case TIMESTAMP, TIMESTAMPTZ -> MIN_DATE * Interval.MICROS_PER_DAY;
+            default -> -maximum - 1;
+        };
+        long[] values = vector.values();
+        for (int row = 0; row < vector.size(); row++) {
+            if ((values[row] < minimum || values[row] > maximum) && !vector.isNull(row)) {
+                throw createRangeError(name, type);
+            }
+        }
+    }
+
+    private static void validateWideNumbers(String name, DataType type, Int128Vector vector) {
+        BigInteger limit = BigInteger.TEN.pow(type.precision());
+        for (int row = 0; vector.high() != null && row < vector.size(); row++) {
+            BigInteger value = Int128Vector.toBigInteger(vector.getHigh(row), vector.low()[row]);
+            if (!vector.isNull(row) && value.abs().compareTo(limit) >= 0) {
+                throw createRangeError(name, type);
+            }
+        }
+    }
+
+    private static void validateText(String name, DataType type, BytesVector vector, int row) {
+        byte[] data = vector.data();
+        int start = vector.starts()[row];
+        int length = vector.lengths()[row];
+        int minByte = 1;
+        for (int index = start; index < start + length; index++) {
+            minByte = Math.min(minByte, data[index]);
+        }
+        int characterCount = length;
+        if (minByte <= 0) {
+            ByteString bytes = UnsafeByteOperations.unsafeWrap(data, start, length);
+            String text = bytes.toStringUtf8();
+            if (!bytes.isValidUtf8() || text.indexOf(0) >= 0) {
+                throw new NyalaException(
+                        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                        "a value of column \"" + name + "\" is not valid UTF-8 text, or contains a zero byte");
+            }
+            characterCount = text.codePointCount(0, text.length());
+        }
+        if (type.precision() > 0 && characterCount > type.precision()) {
+            throw new NyalaException(
+                    SqlState.STRING_DATA_RIGHT_TRUNCATION,
+                    "a value of column \"" + name + "\" is too long for type " + type);
+        }
+    }
+
+    private static NyalaException createRangeError(String name, DataType type) {
+        boolean isNumber = type.kind() == TypeKind.NUMERIC || type.kind().isInteger();
+        return new NyalaException(
+                isNumber ? SqlState.NUMERIC_VALUE_OUT_OF_RANGE : SqlState.DATETIME_FIELD_OVERFLOW,
+                "a value of column \"" + name + "\" is out of range for type " + type);
+    }
+}
