@@ -63,6 +63,14 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    static void assertNever(Duration duration, BooleanSupplier condition) {
+        long endNanos = System.nanoTime() + duration.toNanos();
+        waitUntil(() -> {
+            assertThat(condition.getAsBoolean()).isFalse();
+            return System.nanoTime() - endNanos > 0;
+        });
+    }
+
     /** Starts everything, and waits until the witness set is complete. */
     TestCluster startAll(int workerCount) throws IOException {
         for (int index = 0; index < catalogAddresses.size(); index++) {
@@ -151,6 +159,10 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        stopAll();
+    }
+
+    void stopAll() throws IOException {
         for (int index : List.copyOf(workers.keySet())) {
             stopWorker(index);
         }

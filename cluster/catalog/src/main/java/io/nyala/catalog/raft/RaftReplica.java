@@ -10,16 +10,19 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -38,6 +41,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
 
 /** One life of a Ratis server on one directory, behind its VotingBarrier. Thread-safe. */
 final class RaftReplica implements Closeable {
@@ -102,7 +106,7 @@ final class RaftReplica implements Closeable {
         return info.isAlive() && info.isLeader() && info.isLeaderReady() ? info.getCurrentTerm() : 0;
     }
 
-    TermIndex getLastEntry() {
+    private TermIndex getLastEntry() {
         TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
         SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
         return lastEntry != null ? lastEntry : snapshot != null ? snapshot.getTermIndex() : TermIndex.INITIAL_VALUE;
@@ -116,6 +120,23 @@ final class RaftReplica implements Closeable {
                 .setLastEntryIndex(lastEntry.getIndex())
                 .setTrusted(barrier.isTrusted())
                 .build();
+    }
+
+    /** Updates the barrier. The wall clock serves only as a source of a term that no lost history has used. */
+    void compareLogs(List<ReplicaStatus> peerStatuses, boolean acceptsMajority) throws IOException {
+        barrier.recordStatuses(getLastEntry(), peerStatuses, acceptsMajority, System.currentTimeMillis());
+        if (division.getInfo().getCurrentTerm() < barrier.getTerm()) {
+            // A vote request is the only way to raise the term of a Ratis server. Nobody counts the answer.
+            RaftPeerId otherId = getPeerId(server.getId().equals(getPeerId(0)) ? 1 : 0);
+            RaftRpcRequestProto.Builder header = RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(otherId.toByteString())
+                    .setReplyId(server.getId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID));
+            server.requestVote(RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(header)
+                    .setCandidateTerm(barrier.getTerm())
+                    .build());
+        }
     }
 
     /** Returns the state machine's reply. */
@@ -170,25 +191,19 @@ final class RaftReplica implements Closeable {
         }
     }
 
+    /** Terms never fall along a log, so an entry of a later term at or before the commit index is of another history. */
     private void checkNotDiverged(AppendEntriesRequestProto request) throws DivergedLogException {
-        if (request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
-            return;
-        }
-        long committedIndex = division.getRaftLog().getLastCommittedIndex();
-        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-        List<TermIndex> leaderEntries = new ArrayList<>(
-                request.getEntriesList().stream().map(TermIndex::valueOf).toList());
-        if (request.hasPreviousLog()) {
-            leaderEntries.add(TermIndex.valueOf(request.getPreviousLog()));
-        }
-        for (TermIndex leaderEntry : leaderEntries) {
-            TermIndex ownEntry = snapshot != null && snapshot.getIndex() == leaderEntry.getIndex()
-                    ? snapshot.getTermIndex()
-                    : division.getRaftLog().getTermIndex(leaderEntry.getIndex());
-            if (leaderEntry.getIndex() <= committedIndex && ownEntry != null && !ownEntry.equals(leaderEntry)) {
-                throw new DivergedLogException(
-                        "committed entry " + ownEntry + " differs from the leader's entry " + leaderEntry);
-            }
+        TermIndex applied = division.getStateMachine().getLastAppliedTermIndex();
+        TermIndex committed = Objects.requireNonNullElse(
+                division.getRaftLog().getTermIndex(division.getRaftLog().getLastCommittedIndex()), applied);
+        Optional<TermIndex> conflict = Stream.concat(
+                        Stream.of(TermIndex.valueOf(request.getPreviousLog())),
+                        request.getEntriesList().stream().map(TermIndex::valueOf))
+                .filter(entry -> entry.getIndex() <= committed.getIndex() && entry.getTerm() > committed.getTerm())
+                .findFirst();
+        if (conflict.isPresent()) {
+            throw new DivergedLogException(
+                    "the leader's entry " + conflict.get() + " contradicts the committed entry " + committed);
         }
     }
 

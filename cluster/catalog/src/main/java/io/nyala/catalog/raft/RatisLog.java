@@ -176,7 +176,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     boolean acceptsMajority = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos()
                             && (config.forceRecovery() || service.isWitnessQuorumConnected());
                     List<ReplicaStatus> statuses = readPeerStatuses();
-                    current.getBarrier().recordStatuses(current.getLastEntry(), statuses, acceptsMajority);
+                    current.compareLogs(statuses, acceptsMajority);
                 }
                 delay = current.getBarrier().isOpen() ? TRUSTED_POLL_INTERVAL : UNTRUSTED_POLL_INTERVAL;
             } catch (IOException | RuntimeException e) {

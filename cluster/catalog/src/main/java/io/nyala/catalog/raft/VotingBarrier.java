@@ -28,9 +28,11 @@ final class VotingBarrier {
      * Takes the statuses that the other replicas gave after this process started.
      *
      * @param acceptsMajority whether a majority suffices, because the witnesses can reveal what an absent replica alone has
+     * @param unusedTerm above every term so far. An absent replica may have entries of terms that the others have forgotten,
+     *     and Raft would take new entries with the same term and index to be equal to them.
      */
     synchronized void recordStatuses(
-            TermIndex ownLastEntry, List<ReplicaStatus> peerStatuses, boolean acceptsMajority) {
+            TermIndex ownLastEntry, List<ReplicaStatus> peerStatuses, boolean acceptsMajority, long unusedTerm) {
         trustedPeerCount =
                 (int) peerStatuses.stream().filter(ReplicaStatus::getTrusted).count();
         trusted |= termComparedWithAll
@@ -49,6 +51,9 @@ final class VotingBarrier {
                             .max()
                             .orElseThrow());
         }
+        if (!open && !comparedWithAll) {
+            term = Math.max(term, unusedTerm);
+        }
         lastEntry = peerStatuses.stream()
                 .map(status -> TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex()))
                 .max(TermIndex::compareTo)
@@ -56,6 +61,10 @@ final class VotingBarrier {
         open = true;
         termComparedWithAll |= comparedWithAll;
         trusted = comparedWithAll && ownLastEntry.compareTo(lastEntry) >= 0;
+    }
+
+    synchronized long getTerm() {
+        return term;
     }
 
     synchronized boolean isOpen() {

@@ -17,6 +17,9 @@ public interface FenceEnvironment {
     /** Completes once getState has reached a linearizable read of the catalog that started after this call. */
     CompletableFuture<Void> catchUpFromCatalog();
 
+    /** Starts to catch up with some other worker, which may know a later witness set. */
+    void catchUpFromAnyPeer();
+
     /** Whether the catalog is reachable, or this worker has not had the time to find out. */
     boolean mayReachCatalog();
 }

@@ -78,6 +78,9 @@ public final class VisibilityFence {
         runningRoundCount++;
         new FenceRound(environment, scheduler, rules).start().whenComplete((_, error) -> {
             runningRoundCount--;
+            if (error != null) {
+                environment.catchUpFromAnyPeer();
+            }
             requests.forEach(error == null ? this::finishFenced : this::retryRequest);
             startRound();
         });

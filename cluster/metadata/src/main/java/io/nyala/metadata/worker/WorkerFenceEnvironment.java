@@ -16,6 +16,7 @@ import io.nyala.rpc.Lane;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Connects the visibility fence to the network, and answers the polls of other workers on the event loop. */
@@ -28,6 +29,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     private final ReplicaSynchronizer synchronizer;
     private final CatalogLink link;
     private volatile boolean caughtUp;
+    private int nextPeerIndex;
 
     WorkerFenceEnvironment(
             RpcTransport transport,
@@ -40,6 +42,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         this.replica = replica;
         this.synchronizer = synchronizer;
         this.link = link;
+        nextPeerIndex = transport.getLocalIdentity().name().hashCode();
     }
 
     void start() {
@@ -94,6 +97,16 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         return link.readPosition()
                 .thenCompose(read -> synchronizer.catchUp(read.getKey(), read.getValue()))
                 .thenRun(() -> caughtUp = true);
+    }
+
+    @Override
+    public void catchUpFromAnyPeer() {
+        List<WorkerInfo> workers = membership.getView().getAvailableWorkers();
+        if (!workers.isEmpty()) {
+            String name =
+                    workers.get(Math.floorMod(nextPeerIndex++, workers.size())).name();
+            pollWitness(name).thenCompose(reply -> catchUpFromWitness(name, reply.getPosition()));
+        }
     }
 
     @Override

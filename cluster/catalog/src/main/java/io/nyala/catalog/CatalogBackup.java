@@ -1,0 +1,50 @@
+package io.nyala.catalog;
+
+import io.netty.buffer.Unpooled;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.protocol.BlobClient;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.store.StateArchive;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.Payloads;
+import io.nyala.rpc.RpcTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** Writes a consistent copy of a running catalog to one file, which CatalogServer.restoreStorage reads. */
+public final class CatalogBackup {
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+    private CatalogBackup() {}
+
+    /** Returns the version in the backup, which includes every commit acknowledged before this call. */
+    public static long writeBackup(RpcTransport transport, List<NodeAddress> catalogAddresses, Path file)
+            throws IOException {
+        StringJoiner failures = new StringJoiner("; ");
+        for (NodeAddress address : catalogAddresses) {
+            try {
+                MetadataState state = Futures.awaitResult(transport
+                        .getConnection(address, Lane.CONTROL)
+                        .request(
+                                MetadataMessages.READ_POSITION,
+                                Unpooled.EMPTY_BUFFER,
+                                Payloads::copyBytes,
+                                READ_TIMEOUT)
+                        .thenCompose(_ -> new BlobClient(transport, address, Thread::startVirtualThread)
+                                .fetchState(MetadataState.INITIAL, _ -> {})));
+                StateArchive.writeArchive(file, state);
+                return state.getVersion();
+            } catch (NyalaException e) {
+                failures.add(address + ": " + e.getMessage());
+            }
+        }
+        throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "no catalog replica is serving (" + failures + ")");
+    }
+}

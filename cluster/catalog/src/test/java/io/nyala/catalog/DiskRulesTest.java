@@ -1,0 +1,200 @@
+package io.nyala.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.store.StateArchive;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts on old and empty disks. Commits are made without sync, so that no witness has promised to keep them. */
+@Timeout(120)
+class DiskRulesTest {
+    private static final int WRITE_COUNT = 20;
+
+    @TempDir
+    Path directory;
+
+    /** Replicas A and B acknowledge the writes while C is down. Then A fails, and B returns with a bad disk. */
+    enum Damage {
+        EMPTY_DISK,
+        EMPTY_DISK_AND_THIRD_REPLICA_EMPTY,
+        OLDER_COPY
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void majorityWithBadDiskRecoversWritesFromWorkersAndThirdReplicaRejoins(Damage damage) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3).startAll(3)) {
+            int tableId = damageCatalog(cluster, damage);
+
+            cluster.startCatalog(1);
+            cluster.startCatalog(2);
+            cluster.waitForLeader();
+            TestTables.addPartitions(cluster.getWorker(1), tableId, 100, 1, true);
+            cluster.startCatalog(0);
+
+            assertCatalogHasFiles(cluster, tableId, WRITE_COUNT + 1);
+            long version = cluster.getWorker(0).getSnapshot().getVersion();
+            TestCluster.waitUntil(() -> IntStream.range(0, 3)
+                    .allMatch(index -> cluster.getCatalog(index).getVersion() >= version));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void majorityWithBadDiskAndNoWorkersWaitsForThirdReplica(Damage damage) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3).startAll(1)) {
+            int tableId = damageCatalog(cluster, damage);
+            cluster.stopWorker(0);
+            FileUtils.deleteFully(cluster.getWorkerDirectory(0));
+
+            cluster.startCatalog(1);
+            cluster.startCatalog(2);
+            // Plain Raft elects one of the two within a second, and loses the writes.
+            TestCluster.assertNever(
+                    Duration.ofSeconds(3),
+                    () -> cluster.getCatalog(1).isLeader()
+                            || cluster.getCatalog(2).isLeader());
+            cluster.startCatalog(0);
+            cluster.startWorker(0);
+
+            assertThat(TestTables.countFiles(cluster.getWorker(0), tableId)).isEqualTo(WRITE_COUNT);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 16_384})
+    void wipedFollowerCatchesUpUnderSameLeaderAndThenVotes(int snapshotEntryCount) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.snapshotEntryCount = snapshotEntryCount;
+            int tableId = TestTables.createTable(cluster.startAll(1).getWorker(0), "shipments", false);
+            TestTables.addPartitions(cluster.getWorker(0), tableId, 1000, 200_000, false);
+            addPartitions(cluster, tableId, 0, WRITE_COUNT);
+            int leaderIndex = cluster.waitForLeader();
+            int followerIndex = (leaderIndex + 1) % 3;
+
+            cluster.stopCatalog(followerIndex);
+            FileUtils.deleteFully(cluster.getCatalogDirectory(followerIndex));
+            cluster.startCatalog(followerIndex);
+            TestCluster.waitUntil(() -> cluster.getCatalog(followerIndex).getVersion()
+                    >= cluster.getCatalog(leaderIndex).getVersion());
+            cluster.stopCatalog(leaderIndex);
+            TestTables.addPartitions(cluster.getWorker(0), tableId, 100, 1, true);
+
+            assertCatalogHasFiles(cluster, tableId, 200_000 + WRITE_COUNT + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void singleReplicaRecoversFromWorkers(boolean emptyDisk) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1).startAll(3)) {
+            int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            Path olderCopy = copyStoppedCatalog(cluster, 0);
+            addPartitions(cluster, tableId, 0, WRITE_COUNT);
+            cluster.getWorker(0).commitChanges(List.of(new Change.RecordLabel(tableId, "monday")), List.of(), true);
+
+            cluster.stopCatalog(0);
+            FileUtils.deleteFully(cluster.getCatalogDirectory(0));
+            if (!emptyDisk) {
+                Files.move(olderCopy, cluster.getCatalogDirectory(0));
+            }
+            cluster.startCatalog(0);
+
+            assertThat(cluster.getWorker(1)
+                            .commitChanges(List.of(new Change.RecordLabel(tableId, "monday")), List.of(), true)
+                            .duplicateLabel())
+                    .isTrue();
+            assertCatalogHasFiles(cluster, tableId, WRITE_COUNT);
+        }
+    }
+
+    @Test
+    void backupRestoresClusterThatLostAllMetadata() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3).startAll(2)) {
+            int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            TestTables.addPartitions(cluster.getWorker(0), tableId, 0, 5000, true);
+            Path backup = directory.resolve("backup");
+            long version =
+                    CatalogBackup.writeBackup(cluster.getWorkerTransport(0), cluster.getCatalogAddresses(), backup);
+            assertThatThrownBy(() -> CatalogServer.restoreStorage(cluster.getCatalogDirectory(0), backup))
+                    .hasMessageContaining("already holds a catalog");
+
+            cluster.stopAll();
+            for (int index = 0; index < 3; index++) {
+                FileUtils.deleteFully(cluster.getWorkerDirectory(index));
+                FileUtils.deleteFully(cluster.getCatalogDirectory(index));
+                assertThat(CatalogServer.restoreStorage(cluster.getCatalogDirectory(index), backup))
+                        .isEqualTo(version);
+            }
+            cluster.startAll(2);
+            TestTables.addPartitions(cluster.getWorker(1), tableId, 6000, 1, true);
+
+            assertThat(TestTables.countFiles(cluster.getWorker(0), tableId)).isEqualTo(5001);
+        }
+    }
+
+    /** Leaves all replicas stopped: 0 is intact, 1 is damaged, and 2 has none of the writes. */
+    private int damageCatalog(TestCluster cluster, Damage damage) throws IOException {
+        int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+        cluster.stopCatalog(2);
+        addPartitions(cluster, tableId, 0, WRITE_COUNT / 2);
+        Path olderCopy = damage == Damage.OLDER_COPY ? copyStoppedCatalog(cluster, 1) : null;
+        addPartitions(cluster, tableId, WRITE_COUNT / 2, WRITE_COUNT / 2);
+        cluster.stopCatalog(0);
+        cluster.stopCatalog(1);
+        FileUtils.deleteFully(cluster.getCatalogDirectory(1));
+        if (olderCopy != null) {
+            Files.move(olderCopy, cluster.getCatalogDirectory(1));
+        } else if (damage == Damage.EMPTY_DISK_AND_THIRD_REPLICA_EMPTY) {
+            FileUtils.deleteFully(cluster.getCatalogDirectory(2));
+            CatalogServer.bootstrapStorage(cluster.getCatalogDirectory(2), "admin", "verifier");
+        }
+        return tableId;
+    }
+
+    private Path copyStoppedCatalog(TestCluster cluster, int index) throws IOException {
+        cluster.stopCatalog(index);
+        Path source = cluster.getCatalogDirectory(index);
+        Path copy = directory.resolve("copy");
+        try (Stream<Path> files = Files.walk(source)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(source.relativize(file)));
+            }
+        }
+        cluster.startCatalog(index);
+        return copy;
+    }
+
+    private static void addPartitions(TestCluster cluster, int tableId, int firstDay, int dayCount) {
+        IntStream.range(firstDay, firstDay + dayCount)
+                .forEach(day -> TestTables.addPartitions(cluster.getWorker(0), tableId, day, 1, false));
+    }
+
+    /** Reads through a backup, which comes from the catalog alone. */
+    private void assertCatalogHasFiles(TestCluster cluster, int tableId, int expectedCount) throws IOException {
+        Path backup = directory.resolve("check");
+        cluster.waitForLeader();
+        CatalogBackup.writeBackup(cluster.getWorkerTransport(0), cluster.getCatalogAddresses(), backup);
+        assertThat(StateArchive.readArchive(backup)
+                        .findTable(tableId)
+                        .orElseThrow()
+                        .getStatistics()
+                        .fileCount())
+                .isEqualTo(expectedCount);
+    }
+}

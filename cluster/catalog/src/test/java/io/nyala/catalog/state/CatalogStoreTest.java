@@ -1,0 +1,158 @@
+package io.nyala.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.catalog.proto.CatalogEntry;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import io.nyala.metadata.StatisticsCollector;
+import io.nyala.metadata.TableStatistics;
+import io.nyala.metadata.proto.CommitRequest;
+import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.state.ChangeWriter;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.Operation;
+import io.nyala.rpc.NodeIdentity;
+import io.nyala.vector.DataType;
+import io.nyala.vector.LongVector;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogStoreTest {
+    private static final int TABLE_ID = 20_000;
+    private static final List<Column> COLUMNS = List.of(new Column(1, "weight", DataType.INTEGER, false));
+
+    private final CatalogStore store = new CatalogStore();
+
+    @BeforeEach
+    void createTable() throws IOException {
+        commit(createRequest(
+                1, MetadataState.createBootstrapChanges("admin", null).toArray(Change[]::new)));
+        commit(createRequest(
+                2,
+                new Change.CreateTable(
+                        TABLE_ID, Schema.PUBLIC_ID, "shipments", Role.ADMINISTRATOR_ID, COLUMNS, List.of())));
+    }
+
+    @Test
+    void resentCommitIsAppliedOnceAndReportsItsVersion() throws IOException {
+        CommitRequest.Builder request = createRequest(3, createWrite(0, 10));
+        long version = commit(request).getVersion();
+        commit(createRequest(4, createWrite(0, 10)));
+
+        CommitResponse repeated = commit(request.setRetry(true));
+
+        assertThat(repeated.getOutcome()).isEqualTo(CommitResponse.Outcome.OUTCOME_APPLIED);
+        assertThat(repeated.getVersion()).isEqualTo(version);
+        assertThat(getStatistics().fileCount()).isEqualTo(2);
+    }
+
+    @Test
+    void lateCopyOfRejectedCommitIsNotApplied() throws IOException {
+        CommitRequest.Builder request =
+                createRequest(3, new Change.CreateSchema(30_000, "public", Role.ADMINISTRATOR_ID));
+        assertThat(commit(request.clone().setRetry(true)).getSqlState()).isEqualTo(SqlState.DUPLICATE_SCHEMA.getCode());
+        commit(createRequest(4, new Change.RenameSchema(Schema.PUBLIC_ID, "former")));
+
+        assertThat(commit(request).getOutcome()).isEqualTo(CommitResponse.Outcome.OUTCOME_REJECTED);
+    }
+
+    @Test
+    void retryBeyondTheRememberedCommitsHasUnknownOutcome() throws IOException {
+        CommitRequest.Builder request = createRequest(3, new Change.DropNotNull(TABLE_ID, 1));
+        for (int commitId = 3; commitId < 34_000; commitId++) {
+            commit(createRequest(commitId, new Change.DropNotNull(TABLE_ID, 1)));
+        }
+
+        assertThat(commit(request.setRetry(true)).getSqlState())
+                .isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN.getCode());
+    }
+
+    @Test
+    void abortedWriteCannotCommit() throws IOException {
+        Change.AddFiles write = createWrite(0, 10);
+        commit(createRequest(0)
+                .addWriteIds(FileIds.getWriteId(write.files().getFirst().fileId())));
+
+        assertThat(commit(createRequest(3, write)).getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE.getCode());
+        assertThat(getStatistics().fileCount()).isZero();
+    }
+
+    @Test
+    void repeatedLabelAppliesNothingAndAbortsItsWrite() throws IOException {
+        commit(createRequest(3, new Change.RecordLabel(TABLE_ID, "monday"), createWrite(0, 10)));
+        Change.AddFiles write = createWrite(0, 10);
+
+        CommitResponse response = commit(createRequest(4, write, new Change.RecordLabel(TABLE_ID, "monday"))
+                .addWriteIds(FileIds.getWriteId(write.files().getFirst().fileId())));
+
+        assertThat(response.getOutcome()).isEqualTo(CommitResponse.Outcome.OUTCOME_DUPLICATE_LABEL);
+        assertThat(getStatistics().fileCount()).isEqualTo(1);
+        assertThat(store.getState().getOpenWrites()).isEmpty();
+    }
+
+    @Test
+    void statisticsArePublishedOnlyWhenTheyChangeMaterially(@TempDir Path directory) throws IOException {
+        commit(createRequest(3, createWrite(0, 10_000)));
+        ColumnStatistics first = getStatistics().columnsById().get(1);
+        assertThat(first.distinctCount()).isBetween(9_000L, 11_000L);
+        store.findImage().writeImage(directory.resolve("image"));
+        store.resetTo(CatalogImage.readImage(directory.resolve("image")));
+
+        commit(createRequest(4, createWrite(5_000, 10_100)));
+        assertThat(getStatistics().columnsById().get(1)).isEqualTo(first);
+
+        Change.AddFiles writeBeforeWidening = createWrite(10_000, 20_000);
+        commit(createRequest(5, new Change.AlterColumnType(TABLE_ID, 1, DataType.DOUBLE)));
+        commit(createRequest(6, writeBeforeWidening));
+        assertThat(getStatistics().columnsById().get(1).distinctCount()).isBetween(18_000L, 22_000L);
+        assertThat(getStatistics().columnsById().get(1).maximum()).isEqualTo(19_999.0);
+    }
+
+    private TableStatistics getStatistics() {
+        return store.getState().findTable(TABLE_ID).orElseThrow().getStatistics();
+    }
+
+    private Change.AddFiles createWrite(long firstWeight, long endWeight) throws IOException {
+        long writeId = commit(createRequest(0, new Operation.BeginWrite(new NodeIdentity("worker-1", 1))))
+                .getFirstWriteId();
+        long[] weights = LongStream.range(firstWeight, endWeight).toArray();
+        StatisticsCollector collector = new StatisticsCollector(COLUMNS);
+        collector.addVector(0, new LongVector(weights, null, weights.length));
+        NewFile file = new NewFile(
+                FileIds.createFileId(writeId, 0),
+                100,
+                weights.length,
+                1,
+                List.of("worker-1"),
+                ColumnMapping.of(COLUMNS, List.of()),
+                List.of());
+        return new Change.AddFiles(TABLE_ID, List.of(file), collector.build());
+    }
+
+    private CommitRequest.Builder createRequest(long commitId, Change... changes) {
+        return CommitRequest.newBuilder()
+                .setCommitId(commitId)
+                .setSenderVersion(store.getState().getVersion())
+                .setChanges(ChangeWriter.encodeChanges(List.of(changes)));
+    }
+
+    private CommitResponse commit(CommitRequest.Builder request) throws IOException {
+        return store.applyEntry(CatalogEntry.newBuilder()
+                .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
+                .setCommit(request.build().toByteString())
+                .build());
+    }
+}

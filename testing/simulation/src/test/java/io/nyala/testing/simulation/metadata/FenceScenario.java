@@ -1,0 +1,170 @@
+package io.nyala.testing.simulation.metadata;
+
+import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.rpc.Registration;
+import io.nyala.testing.simulation.MembershipCluster;
+import io.nyala.testing.simulation.SimulatedTransport;
+import io.nyala.testing.simulation.Simulator;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Random, overlapping faults under a FenceWorkload. The one restriction is the fault model: at any time either one
+ * worker's disk or the catalog's disks may be outdated, but not both.
+ */
+final class FenceScenario {
+    private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(14);
+    private static final Duration STEP = Duration.ofMillis(40);
+    private static final int STEPS_PER_FAULT = 30;
+
+    private final MetadataCluster cluster;
+    private final Simulator simulator;
+    private final RandomGenerator random;
+    private final FenceWorkload workload;
+    private final Set<String> faultyNames = new HashSet<>();
+    private BooleanSupplier diskRecovered = () -> true;
+    int faultCount;
+
+    FenceScenario(MetadataCluster cluster, FenceWorkload workload) {
+        this.cluster = cluster;
+        this.simulator = cluster.simulator;
+        this.random = simulator.getRandom();
+        this.workload = workload;
+    }
+
+    /** Runs faults and clients for duration or until a violation, and then lets every fault end. */
+    void runFaults(Duration duration) {
+        cluster.network.setConditions(Duration.ofMillis(random.nextInt(1, 30)), random.nextInt(3) * 0.01);
+        for (long step = 0;
+                step < duration.dividedBy(STEP) && workload.getViolations().isEmpty();
+                step++) {
+            if (random.nextInt(STEPS_PER_FAULT) == 0) {
+                injectFault();
+            }
+            runClientStep(true);
+        }
+        cluster.network.setConditions(Duration.ofMillis(2), 0);
+        simulator.runFor(MAX_FAULT_DURATION.plusSeconds(16));
+    }
+
+    void runClientStep(boolean writes) {
+        String name = simulator.chooseElement(cluster.getWorkerNames());
+        if (cluster.network.getProcess(name).isRunning()) {
+            if (writes && random.nextInt(4) == 0) {
+                workload.startWrite(name, random.nextInt(5) > 0);
+            } else {
+                workload.startRead(name);
+            }
+        }
+        simulator.runFor(STEP);
+    }
+
+    private void injectFault() {
+        faultCount++;
+        switch (random.nextInt(12)) {
+            case 0, 1, 2 -> partitionFromCatalog();
+            case 3, 4 -> splitWorkers();
+            case 5 -> pauseProcess(chooseWorker());
+            case 6, 7, 8 -> restartWorker(chooseWorker());
+            case 9 -> failOverCatalog();
+            case 10 -> restartCatalog();
+            default -> pauseProcess(MembershipCluster.HEALTH);
+        }
+    }
+
+    /** Prefers witnesses, which matter most in a large cluster. */
+    private String chooseWorker() {
+        String anyName = simulator.chooseElement(cluster.getWorkerNames());
+        List<String> witnessNames = cluster.getService(anyName).getSnapshot().getWitnessNames();
+        return witnessNames.isEmpty() || random.nextBoolean() ? anyName : simulator.chooseElement(witnessNames);
+    }
+
+    private Set<String> chooseWorkers() {
+        return Stream.generate(this::chooseWorker).limit(random.nextInt(1, 6)).collect(Collectors.toSet());
+    }
+
+    private void partitionFromCatalog() {
+        Set<String> names = chooseWorkers();
+        boolean blocksUpdates = random.nextInt(4) > 0;
+        boolean blocksReports = !blocksUpdates || random.nextBoolean();
+        endLater(
+                cluster.network.addPartition((sender, receiver) -> (blocksUpdates
+                                && SimulatedCatalog.NAMES.contains(sender)
+                                && names.contains(receiver))
+                        || (blocksReports && SimulatedCatalog.NAMES.contains(receiver) && names.contains(sender)))
+                        ::close);
+    }
+
+    private void splitWorkers() {
+        Set<String> names = chooseWorkers();
+        Registration partition = random.nextInt(4) > 0
+                ? cluster.network.isolateMachines(names)
+                : cluster.network.addPartition(
+                        (sender, receiver) -> names.contains(sender) && !names.contains(receiver));
+        endLater(partition::close);
+    }
+
+    private void pauseProcess(String name) {
+        if (faultyNames.add(name)) {
+            SimulatedTransport process = cluster.network.getProcess(name);
+            process.pauseProcess();
+            endLater(() -> {
+                faultyNames.remove(name);
+                process.resumeProcess();
+            });
+        }
+    }
+
+    private void restartWorker(String name) {
+        if (!faultyNames.add(name)) {
+            return;
+        }
+        cluster.network.getProcess(name).killProcess();
+        cluster.getDisk(name).losePower();
+        if (diskRecovered.getAsBoolean()) {
+            cluster.getDisk(name).revertToOlderCopy(random);
+            WorkerMetadataService killedService = cluster.getService(name);
+            diskRecovered = () -> cluster.getService(name) != killedService
+                    && cluster.getService(name).isCaughtUp();
+        }
+        simulator.schedule(
+                simulator.chooseDuration(random.nextBoolean() ? Duration.ofMillis(200) : MAX_FAULT_DURATION), () -> {
+                    faultyNames.remove(name);
+                    cluster.startWorker(name);
+                });
+    }
+
+    private void failOverCatalog() {
+        if (!faultyNames.contains("catalog")) {
+            if (random.nextBoolean()) {
+                pauseProcess(cluster.catalog.getLeaderName());
+            }
+            cluster.catalog.electLeader();
+        }
+    }
+
+    private void restartCatalog() {
+        if (!faultyNames.add("catalog")) {
+            return;
+        }
+        cluster.catalog.killReplicas();
+        if (diskRecovered.getAsBoolean() && random.nextBoolean()) {
+            cluster.catalog.revertDisks();
+            diskRecovered = cluster.catalog::isServing;
+        }
+        endLater(() -> {
+            faultyNames.remove("catalog");
+            cluster.catalog.startReplicas();
+        });
+    }
+
+    private void endLater(Runnable repair) {
+        simulator.schedule(simulator.chooseDuration(MAX_FAULT_DURATION), repair);
+    }
+}

@@ -1,0 +1,143 @@
+package io.nyala.testing.simulation.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.Futures;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.testing.simulation.MembershipCluster;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FenceSimulationTest {
+    private static final int SEED_COUNT = Integer.getInteger("nyala.simulation.seeds", 16);
+    private static final int FIRST_SEED = Integer.getInteger("nyala.simulation.firstSeed", 0);
+    private static final int MAX_DETECTION_SEED_COUNT = 400;
+    private static final Duration FAULT_DURATION = Duration.ofSeconds(60);
+
+    @Test
+    void promisesHoldUnderRandomFaults() {
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+            runScenario(seed, 3 + seed % 8, FAULT_DURATION);
+        }
+    }
+
+    @Test
+    void promisesHoldWithThousandWorkers() {
+        runScenario(1, 1000, Duration.ofSeconds(15));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void staleReadIsFoundWithoutRule(FenceRule disabledRule) {
+        Set<FenceRule> rules = EnumSet.complementOf(EnumSet.of(disabledRule));
+
+        Optional<String> violation = IntStream.range(0, MAX_DETECTION_SEED_COUNT)
+                .boxed()
+                .flatMap(seed -> {
+                    MetadataCluster cluster = new MetadataCluster(seed, 10, rules);
+                    FenceWorkload workload = new FenceWorkload(cluster);
+                    new FenceScenario(cluster, workload).runFaults(FAULT_DURATION);
+                    return workload.getViolations().stream().map(text -> "seed " + seed + ": " + text);
+                })
+                .findFirst();
+
+        assertThat(violation).get().asString().contains("without the acknowledged schema");
+    }
+
+    @Test
+    void removedWitnessesCountAsHavingApplied() {
+        MetadataCluster cluster = new MetadataCluster(1, 8, FenceRule.ALL);
+        FenceWorkload workload = new FenceWorkload(cluster);
+        List<String> lostNames =
+                cluster.getService("worker-0").getSnapshot().getWitnessNames().subList(0, 4);
+        String survivor = cluster.getWorkerNames().stream()
+                .filter(name -> !lostNames.contains(name))
+                .findFirst()
+                .orElseThrow();
+        lostNames.forEach(name -> cluster.network.getProcess(name).killProcess());
+        cluster.simulator.runFor(Duration.ofSeconds(10));
+
+        CompletableFuture<CommitResult> refused = workload.startWrite(survivor, true);
+        CompletableFuture<CommitResult> unsynchronized = workload.startWrite(survivor, false);
+        workload.startRead(survivor);
+        cluster.simulator.runFor(Duration.ofSeconds(15));
+        assertThatThrownBy(() -> Futures.awaitResult(refused)).hasMessageContaining("majority of the witnesses");
+        assertThat(unsynchronized).isCompleted();
+
+        for (String name : lostNames) {
+            CompletableFuture<CommitResult> removal = cluster.getService(survivor)
+                    .submitCommit(
+                            List.of(new Change.SetWorkerLifecycle(name, WorkerLifecycle.REMOVED)), List.of(), true);
+            cluster.simulator.runFor(Duration.ofSeconds(1));
+            assertThat(removal).isCompleted();
+        }
+        CompletableFuture<CommitResult> accepted = workload.startWrite(survivor, true);
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(accepted).isCompleted();
+        assertThat(cluster.getService(survivor).getSnapshot().getWitnessNames())
+                .hasSize(4)
+                .doesNotContainAnyElementsOf(lostNames);
+        assertThat(workload.failedReadCount).isZero();
+        assertThat(workload.getViolations()).isEmpty();
+    }
+
+    @Test
+    void isolatedWorkerRefusesReadsUnlessStaleReadsAreAllowed() {
+        MetadataCluster cluster = new MetadataCluster(1, 6, FenceRule.ALL);
+        cluster.network.isolateMachines(Set.of("worker-5"));
+
+        CompletableFuture<MetadataSnapshot> strictRead =
+                cluster.getService("worker-5").getFencedSnapshot(0, false);
+        CompletableFuture<MetadataSnapshot> staleRead =
+                cluster.getService("worker-5").getFencedSnapshot(0, true);
+        CompletableFuture<MetadataSnapshot> futureRead =
+                cluster.getService("worker-5").getFencedSnapshot(1_000_000, true);
+        cluster.simulator.runFor(Duration.ofSeconds(15));
+
+        assertThat(staleRead).isCompleted();
+        assertThat(List.of(strictRead, futureRead)).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    private static void runScenario(int seed, int workerCount, Duration duration) {
+        MetadataCluster cluster = new MetadataCluster(seed, workerCount, FenceRule.ALL);
+        FenceWorkload workload = new FenceWorkload(cluster);
+        FenceScenario scenario = new FenceScenario(cluster, workload);
+        scenario.runFaults(duration);
+        assertThat(workload.getViolations()).as("seed %d", seed).isEmpty();
+        assertThat(workload.countPendingRequests())
+                .as("hanging requests with seed %d", seed)
+                .isZero();
+
+        cluster.waitUntilSettled();
+        CompletableFuture<CommitResult> write = workload.startWrite("worker-0", true);
+        cluster.simulator.runFor(Duration.ofSeconds(3));
+        assertThat(write).as("write after the faults of seed %d", seed).isCompleted();
+
+        // Both services fail; then one worker or all of them restart.
+        cluster.catalog.killReplicas();
+        cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
+        (seed % 2 == 0 ? cluster.getWorkerNames() : List.of("worker-1")).forEach(cluster::startWorker);
+        workload.resetSessions();
+        int failedBeforeOutage = workload.failedReadCount;
+        IntStream.range(0, 200).forEach(_ -> scenario.runClientStep(false));
+        cluster.simulator.runFor(Duration.ofSeconds(15));
+        assertThat(workload.failedReadCount)
+                .as("reads that failed in the outage of seed %d", seed)
+                .isEqualTo(failedBeforeOutage);
+        assertThat(workload.getViolations()).as("seed %d", seed).isEmpty();
+    }
+}

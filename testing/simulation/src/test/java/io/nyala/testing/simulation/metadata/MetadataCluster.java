@@ -1,0 +1,94 @@
+package io.nyala.testing.simulation.metadata;
+
+import io.nyala.health.FailureDetectorConfig;
+import io.nyala.health.MembershipClient;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.worker.ReplicaRuntime;
+import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.testing.simulation.MembershipCluster;
+import io.nyala.testing.simulation.SimulatedNetwork;
+import io.nyala.testing.simulation.SimulatedTransport;
+import io.nyala.testing.simulation.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The real metadata services of workers, with real membership and a SimulatedCatalog, in one SimulatedNetwork. */
+final class MetadataCluster {
+    final Simulator simulator;
+    final SimulatedNetwork network;
+    final MembershipCluster membership;
+    final SimulatedCatalog catalog;
+    private final Set<FenceRule> rules;
+    private final Map<String, SimulatedDisk> disks = new TreeMap<>();
+    private final Map<String, WorkerMetadataService> services = new TreeMap<>();
+
+    /** Returns once every worker has caught up and the witness set is complete. */
+    MetadataCluster(long seed, int workerCount, Set<FenceRule> rules) {
+        this.rules = rules;
+        simulator = new Simulator(seed);
+        network = new SimulatedNetwork(simulator);
+        membership = new MembershipCluster(network, workerCount, FailureDetectorConfig.DEFAULT, workerCount <= 50);
+        catalog = new SimulatedCatalog(network, rules);
+        membership.startHealthService();
+        catalog.startReplicas();
+        getWorkerNames().forEach(this::startWorker);
+        waitUntilSettled();
+    }
+
+    List<String> getWorkerNames() {
+        return membership.getWorkerNames();
+    }
+
+    WorkerMetadataService getService(String name) {
+        return services.get(name);
+    }
+
+    SimulatedDisk getDisk(String name) {
+        return disks.computeIfAbsent(name, _ -> new SimulatedDisk());
+    }
+
+    /** Starts or restarts the worker's process. */
+    void startWorker(String name) {
+        MembershipClient client = membership.startWorker(name);
+        SimulatedTransport process = network.getProcess(name);
+        try {
+            services.put(
+                    name,
+                    WorkerMetadataService.start(
+                            SimulatedCatalog.ADDRESSES,
+                            process,
+                            client,
+                            new ReplicaRuntime(getDisk(name), process, process, simulator.getRandom(), rules)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void waitUntilSettled() {
+        simulator.runUntil("all workers have caught up under one confirmed witness set", Duration.ofSeconds(60), () -> {
+            MetadataState first = getService(getWorkerNames().getFirst()).getSnapshot();
+            return catalog.isServing()
+                    && first.getWitnessNames().size() == Math.min(5, services.size())
+                    && first.getWitnesses().previousNames().isEmpty()
+                    && getWorkerNames().stream()
+                            .allMatch(name -> getService(name).isCaughtUp()
+                                    && getService(name).isCatalogReachable()
+                                    && getService(name)
+                                            .getSnapshot()
+                                            .getPosition()
+                                            .equals(first.getPosition())
+                                    && membership
+                                                    .getClient(name)
+                                                    .getView()
+                                                    .getAvailableWorkers()
+                                                    .size()
+                                            == services.size());
+        });
+    }
+}
