@@ -1,7 +1,5 @@
 package io.nyala.execution.compile;
 
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.execution.aggregate.AggregateLayout;
 import io.nyala.execution.aggregate.Aggregation;
 import io.nyala.execution.aggregate.PartialAggregateOperator;
@@ -12,6 +10,8 @@ import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.WriteSinkFactory;
 import io.nyala.execution.sort.SortedRows;
 import io.nyala.execution.sort.TopNOperator;
+import io.nyala.execution.window.WindowExecution;
+import io.nyala.execution.window.WindowLayout;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.AggregateCall;
@@ -69,9 +69,20 @@ final class BlockingCompiler {
                 outputs);
     }
 
-    @SuppressWarnings("DoNotCallSuggester")
     static RowStream compileWindow(PipelineCompiler compiler, PlanNode.Window node, Demand demand) {
-        throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "window functions are not supported");
+        NodeContext context = compiler.createContext(node);
+        Demand inputDemand = Demand.of(demand.columns(), node.orderBy().isEmpty())
+                .addColumns(WindowLayout.getUsedColumns(node))
+                .withFilters(demand.translateFilters(node.partitionBy(), node.partitionBy()));
+        RowStream input = compiler.compileNode(node.input(), inputDemand).retainColumns(inputDemand.columns());
+        WindowLayout layout =
+                new WindowLayout(node, input.columns(), Columns.retainColumns(input.columns(), demand.columns()));
+        WindowExecution window = new WindowExecution(layout, context);
+        return compiler.openStreamAfter(
+                Pipeline.schedulePipelines(input.pipelines(), window, context),
+                window::createSourceFactory,
+                context,
+                layout.getOutputColumns());
     }
 
     static RowStream compileTableWrite(PipelineCompiler compiler, PlanNode.TableWrite node) {

@@ -1,0 +1,197 @@
+package io.nyala.execution.window;
+
+import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.function.Accumulator;
+import io.nyala.function.AggregateFunction;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.plan.WindowCall;
+import io.nyala.vector.ArrayGather;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates any aggregate over any frames in O(log n) per row. Level k of a segment tree holds the state of each aligned
+ * run of 2^k rows, and a frame is the merge, from left to right, of at most two runs per level. Each merge is vectorized
+ * over the frames of a batch. Levels are built on first use, and adjacent equal frames are computed once.
+ */
+final class FrameAggregator implements WindowEvaluator {
+    /** Frames that are at most this long on average are added row by row, without the tree. */
+    private static final int MAX_DIRECT_ROWS_PER_OUTPUT = 8;
+
+    private final WindowCall call;
+    private final WindowInput input;
+    private final NodeContext context;
+    private final MemoryReservation reservation;
+    private final AggregateFunction function;
+
+    /** For each input row, and for the end, the number of earlier rows that pass the filter; null without a filter. */
+    private final int @Nullable [] filteredPositions;
+
+    /** Level 0 holds the arguments of the rows that pass the filter. */
+    private final List<Batch> levels = new ArrayList<>();
+
+    /** The runs at nodeIndexes of one level, to be merged into the frames at frameIds. */
+    private record Merge(int level, int[] frameIds, int[] nodeIndexes, int count) {}
+
+    FrameAggregator(WindowCall call, WindowInput input, NodeContext context, MemoryReservation reservation) {
+        this.call = call;
+        this.input = input;
+        this.context = context;
+        this.reservation = reservation;
+        function = FunctionRegistry.getAggregate(call.name(), Columns.getTypes(call.arguments()));
+        int rowCount = input.batch().rowCount();
+        Batch arguments =
+                new Batch(call.arguments().stream().map(input::getColumn).toArray(Vector[]::new), rowCount);
+        if (call.filter() == null) {
+            filteredPositions = null;
+            levels.add(arguments);
+            return;
+        }
+        reservation.addBytes(rowCount * (8L + 9L * call.arguments().size()));
+        int[] passingRows = new int[rowCount];
+        int passingCount = Batches.selectTrueRows(input.getColumn(call.filter()), rowCount, passingRows);
+        int[] positions = new int[rowCount + 1];
+        for (int index = 0; index < passingCount; index++) {
+            positions[passingRows[index] + 1] = 1;
+        }
+        for (int row = 1; row <= rowCount; row++) {
+            positions[row] += positions[row - 1];
+        }
+        filteredPositions = positions;
+        levels.add(arguments.gatherRows(passingRows, passingCount));
+    }
+
+    @Override
+    public Vector evaluateRows(int firstRow, int rowCount) {
+        List<FramePart> rowParts = FramePart.computeFrames(input, call.frame(), firstRow, rowCount);
+        int[] frameIds = new int[rowCount];
+        int[] frameRows = new int[rowCount];
+        int frameCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            if (index == 0 || rowParts.size() > 1 || differsFromPrevious(rowParts.getFirst(), index)) {
+                frameRows[frameCount++] = index;
+            }
+            frameIds[index] = frameCount - 1;
+        }
+        Accumulator accumulator = function.createAccumulator(context.evaluationContext());
+        for (FramePart rowPart : rowParts) {
+            FramePart part = new FramePart(
+                    mapPositions(rowPart.starts(), frameRows, frameCount),
+                    mapPositions(rowPart.ends(), frameRows, frameCount));
+            long totalLength = 0;
+            for (int frame = 0; frame < frameCount; frame++) {
+                totalLength += part.getLength(frame);
+            }
+            if (totalLength <= (long) MAX_DIRECT_ROWS_PER_OUTPUT * rowCount) {
+                applyMerge(listRows(part, (int) totalLength), accumulator, frameCount);
+            } else {
+                mergeRuns(part, accumulator);
+            }
+        }
+        Vector results = accumulator.getResults(0, frameCount);
+        return frameCount == rowCount ? results : Batches.referenceRows(results, frameIds, rowCount);
+    }
+
+    private static boolean differsFromPrevious(FramePart part, int index) {
+        return part.starts()[index] != part.starts()[index - 1] || part.ends()[index] != part.ends()[index - 1];
+    }
+
+    private int[] mapPositions(int[] positions, int[] frameRows, int frameCount) {
+        int[] framePositions = ArrayGather.gatherInts(positions, frameRows, frameCount);
+        return filteredPositions == null
+                ? framePositions
+                : ArrayGather.gatherInts(filteredPositions, framePositions, frameCount);
+    }
+
+    private static Merge listRows(FramePart part, int totalLength) {
+        int[] frameIds = new int[totalLength];
+        int[] rows = new int[totalLength];
+        int count = 0;
+        for (int frame = 0; frame < part.starts().length; frame++) {
+            for (int row = part.starts()[frame]; row < part.ends()[frame]; row++) {
+                frameIds[count] = frame;
+                rows[count++] = row;
+            }
+        }
+        return new Merge(0, frameIds, rows, count);
+    }
+
+    /** Consumes the arrays of part. */
+    private void mergeRuns(FramePart part, Accumulator accumulator) {
+        int[] starts = part.starts();
+        int[] ends = part.ends();
+        int frameCount = starts.length;
+        Deque<Merge> rightMerges = new ArrayDeque<>();
+        int remainingBits = -1;
+        for (int level = 0; remainingBits < 0; level++) {
+            int[] leftFrames = new int[frameCount];
+            int[] leftNodes = new int[frameCount];
+            int[] rightFrames = new int[frameCount];
+            int[] rightNodes = new int[frameCount];
+            int leftCount = 0;
+            int rightCount = 0;
+            remainingBits = 0;
+            for (int frame = 0; frame < frameCount; frame++) {
+                int start = starts[frame];
+                int end = ends[frame];
+                int takesLeft = start & ((start - end) >>> 31);
+                leftFrames[leftCount] = frame;
+                leftNodes[leftCount] = start;
+                leftCount += takesLeft;
+                start += takesLeft;
+                rightFrames[rightCount] = frame;
+                rightNodes[rightCount] = end - 1;
+                rightCount += end & ((start - end) >>> 31);
+                starts[frame] = start >> 1;
+                ends[frame] = end >> 1;
+                remainingBits |= (start >> 1) - (end >> 1);
+            }
+            applyMerge(new Merge(level, leftFrames, leftNodes, leftCount), accumulator, frameCount);
+            rightMerges.push(new Merge(level, rightFrames, rightNodes, rightCount));
+        }
+        rightMerges.forEach(merge -> applyMerge(merge, accumulator, frameCount));
+    }
+
+    private void applyMerge(Merge merge, Accumulator accumulator, int frameCount) {
+        if (merge.count() == 0) {
+            return;
+        }
+        Vector[] nodes = Batches.gatherColumns(getLevel(merge.level()).columns(), merge.nodeIndexes(), merge.count());
+        if (merge.level() == 0) {
+            accumulator.addRows(merge.frameIds(), frameCount, nodes, merge.count());
+        } else {
+            accumulator.mergeStates(merge.frameIds(), frameCount, nodes, merge.count());
+        }
+    }
+
+    private synchronized Batch getLevel(int level) {
+        while (levels.size() <= level) {
+            int nodeCount = levels.getLast().rowCount() / 2;
+            Accumulator accumulator = function.createAccumulator(context.evaluationContext());
+            long reservedBytes = 0;
+            for (int firstChild = 0; firstChild < 2 * nodeCount; firstChild += Batch.TARGET_ROW_COUNT) {
+                context.checkCancellation();
+                int[] children =
+                        RowRanges.getRange(firstChild, Math.min(Batch.TARGET_ROW_COUNT, 2 * nodeCount - firstChild));
+                int[] parents = new int[children.length];
+                for (int index = 0; index < parents.length; index++) {
+                    parents[index] = children[index] >> 1;
+                }
+                applyMerge(new Merge(levels.size() - 1, parents, children, children.length), accumulator, nodeCount);
+                reservation.addBytes(accumulator.getRetainedBytes() - reservedBytes);
+                reservedBytes = accumulator.getRetainedBytes();
+            }
+            levels.add(new Batch(accumulator.getStates(0, nodeCount), nodeCount));
+        }
+        return levels.get(level);
+    }
+}

@@ -1,0 +1,38 @@
+package io.nyala.execution.window;
+
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A Window node that reads batches of inputColumns, and emits passedColumns followed by the output of each call. */
+public record WindowLayout(PlanNode.Window node, List<Column> inputColumns, List<Column> passedColumns) {
+    /** Returns the columns that the keys and calls of node read. */
+    public static Set<Column> getUsedColumns(PlanNode.Window node) {
+        Set<Column> columns = new HashSet<>(node.partitionBy());
+        node.orderBy().forEach(key -> columns.add(key.column()));
+        for (WindowCall call : node.calls()) {
+            WindowCall.Frame frame = call.frame();
+            columns.addAll(call.arguments());
+            Stream.of(
+                            call.filter(),
+                            frame.rangeKey(),
+                            frame.start().value(),
+                            frame.end().value())
+                    .filter(Objects::nonNull)
+                    .forEach(columns::add);
+        }
+        return columns;
+    }
+
+    public List<Column> getOutputColumns() {
+        List<Column> columns = new ArrayList<>(passedColumns);
+        node.calls().forEach(call -> columns.add(call.output()));
+        return columns;
+    }
+}

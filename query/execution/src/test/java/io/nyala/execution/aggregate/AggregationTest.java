@@ -1,0 +1,194 @@
+package io.nyala.execution.aggregate;
+
+import static io.nyala.execution.TestRows.assertSameRows;
+import static io.nyala.execution.TestRows.createRow;
+import static io.nyala.execution.TestRows.createRows;
+import static io.nyala.execution.TestRows.joinRows;
+
+import io.nyala.execution.TestEngine;
+import io.nyala.execution.TestRows;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Values;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares aggregation with a TreeMap of boxed rows. Input rows hold the keys, an integer and a boolean. */
+@Timeout(120)
+class AggregationTest {
+    private final TestEngine engine = new TestEngine();
+
+    @AfterEach
+    void closeEngine() {
+        engine.close();
+    }
+
+    @Test
+    void groupsByEveryKeyType() {
+        Random random = new Random(1);
+        for (int trial = 0; trial < 120; trial++) {
+            List<DataType> keyTypes = Stream.generate(
+                            () -> TestRows.KEY_TYPES.get(random.nextInt(TestRows.KEY_TYPES.size())))
+                    .limit(random.nextInt(4))
+                    .toList();
+            int rowCount = new int[] {0, 1, 50, 3000, 12_000}[random.nextInt(5)];
+            checkAggregates(keyTypes, rowCount, new int[] {1, 5, 40, 5000}[random.nextInt(4)], random);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1000000", "0, 60000", "1, 150000", "3, 1000000"})
+    void partitionsManyGroups(int typeIndex, int distinctCount) {
+        checkAggregates(List.of(TestRows.KEY_TYPES.get(typeIndex)), 350_000, distinctCount, new Random(distinctCount));
+    }
+
+    @Test
+    void flushesFullTablesOfClusteredKeys() {
+        PlanNode series = engine.createSeries(3_000_000);
+        Expression third = FunctionRegistry.resolveOperator(
+                "/", List.of(series.getOutputColumns().getFirst(), new Literal(3L, DataType.BIGINT)));
+        Column key = engine.createColumn(DataType.BIGINT);
+        AggregateCall count = engine.createCall("count");
+        PlanNode groups = new PlanNode.Aggregate(
+                new PlanNode.Project(series, List.of(key), List.of(third)),
+                List.of(key),
+                List.of(count),
+                AggregateStep.SINGLE);
+        PlanNode histogram = new PlanNode.Aggregate(
+                groups, count.outputs(), List.of(engine.createCall("count")), AggregateStep.SINGLE);
+        for (int instanceCount : new int[] {1, 0}) {
+            assertSameRows(
+                    engine.runPlan(histogram, instanceCount),
+                    List.of(createRow(1L, 1L), createRow(2L, 1L), createRow(3L, 999_999L)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 50_000})
+    void ordersTheRowsOfEachGroup(int rowCount) {
+        List<DataType> types = List.of(TestRows.DENSE, TestRows.DENSE);
+        List<List<Object>> rows = createRows(types, rowCount, 30, 0, new Random(rowCount));
+        PlanNode table = engine.createTable(types, rows);
+        Column value = table.getOutputColumns().getLast();
+        Column array = engine.createColumn(DataType.ofArray(value.type()));
+        AggregateCall call = new AggregateCall(
+                "array_agg",
+                List.of(value),
+                null,
+                false,
+                List.of(new SortKey(value, true, true)),
+                List.of(),
+                List.of(array));
+        PlanNode plan = new PlanNode.Aggregate(
+                table, table.getOutputColumns().subList(0, 1), List.of(call), AggregateStep.SINGLE);
+        List<List<Object>> expectedRows = groupRows(rows, 1).entrySet().stream()
+                .map(group -> createRow(
+                        group.getKey().getFirst(),
+                        group.getValue().stream()
+                                .map(row -> (Long) row.getLast())
+                                .sorted(Comparator.reverseOrder())
+                                .toList()))
+                .toList();
+        assertSameRows(engine.runPlan(plan, 3), expectedRows);
+    }
+
+    private void checkAggregates(List<DataType> keyTypes, int rowCount, int distinctCount, Random random) {
+        List<DataType> types = new ArrayList<>(keyTypes);
+        Collections.addAll(types, TestRows.DENSE, DataType.BOOLEAN);
+        List<List<Object>> rows = createRows(types, rowCount, distinctCount, random.nextInt(2) * 0.02, random);
+        PlanNode table = engine.createTable(types, rows);
+        int keyCount = keyTypes.size();
+        List<Column> keys = table.getOutputColumns().subList(0, keyCount);
+        Column value = table.getOutputColumns().get(keyCount);
+        Column flag = table.getOutputColumns().getLast();
+        List<AggregateCall> calls =
+                List.of(engine.createCall("count"), modifyCall(engine.createCall("sum", value), flag, false));
+        List<AggregateCall> distinctCalls = List.of(modifyCall(engine.createCall("count", value), null, true));
+
+        List<List<Object>> expectedRows = new ArrayList<>();
+        List<List<Object>> expectedDistinctRows = new ArrayList<>();
+        groupRows(rows, keyCount).forEach((key, group) -> {
+            Optional<Long> sum = group.stream()
+                    .filter(row -> Boolean.TRUE.equals(row.getLast()) && row.get(keyCount) != null)
+                    .map(row -> (Long) row.get(keyCount))
+                    .reduce(Long::sum);
+            expectedRows.add(joinRows(key, createRow((long) group.size(), sum.orElse(null))));
+            long valueCount = group.stream()
+                    .map(row -> row.get(keyCount))
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .count();
+            expectedDistinctRows.add(joinRows(key, List.of(valueCount)));
+        });
+        int instanceCount = random.nextInt(4);
+        assertSameRows(
+                engine.runPlan(new PlanNode.Aggregate(table, keys, calls, AggregateStep.SINGLE), instanceCount),
+                expectedRows);
+        assertSameRows(engine.runPlan(createThreeSteps(table, keys, calls), instanceCount), expectedRows);
+        assertSameRows(
+                engine.runPlan(new PlanNode.Aggregate(table, keys, distinctCalls, AggregateStep.SINGLE), instanceCount),
+                expectedDistinctRows);
+    }
+
+    private PlanNode createThreeSteps(PlanNode input, List<Column> keys, List<AggregateCall> calls) {
+        List<List<AggregateCall>> steps = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (AggregateCall call : calls) {
+            List<DataType> stateTypes = FunctionRegistry.getAggregate(call.name(), Columns.getTypes(call.arguments()))
+                    .getStateTypes();
+            List<Column> partialStates =
+                    stateTypes.stream().map(engine::createColumn).toList();
+            List<Column> mergedStates =
+                    stateTypes.stream().map(engine::createColumn).toList();
+            steps.get(0)
+                    .add(new AggregateCall(
+                            call.name(), call.arguments(), call.filter(), false, List.of(), List.of(), partialStates));
+            steps.get(1)
+                    .add(new AggregateCall(
+                            call.name(), call.arguments(), null, false, List.of(), partialStates, mergedStates));
+            steps.get(2)
+                    .add(new AggregateCall(
+                            call.name(), call.arguments(), null, false, List.of(), mergedStates, call.outputs()));
+        }
+        PlanNode partial = new PlanNode.Aggregate(input, keys, steps.get(0), AggregateStep.PARTIAL);
+        PlanNode merge = new PlanNode.Aggregate(partial, keys, steps.get(1), AggregateStep.MERGE);
+        return new PlanNode.Aggregate(merge, keys, steps.get(2), AggregateStep.FINAL);
+    }
+
+    private static AggregateCall modifyCall(AggregateCall call, @Nullable Column filter, boolean isDistinct) {
+        return new AggregateCall(
+                call.name(), call.arguments(), filter, isDistinct, List.of(), List.of(), call.outputs());
+    }
+
+    private static Map<List<Object>, List<List<Object>>> groupRows(List<List<Object>> rows, int keyCount) {
+        Map<List<Object>, List<List<Object>>> groups = new TreeMap<>(Values::compareLists);
+        if (keyCount == 0) {
+            groups.put(List.of(), new ArrayList<>());
+        }
+        rows.forEach(row -> groups.computeIfAbsent(row.subList(0, keyCount), _ -> new ArrayList<>())
+                .add(row));
+        return groups;
+    }
+}
