@@ -112,7 +112,7 @@ final class FenceWorkload {
 
     private void trackRequest(String workerName, CompletableFuture<?> request) {
         SimulatedTransport process = cluster.network.getProcess(workerName);
-processesOfPendingRequests.add(process);
+        processesOfPendingRequests.add(process);
         request.whenComplete((_, _) -> processesOfPendingRequests.remove(process));
     }
 }

@@ -1,0 +1,116 @@
+package io.nyala.testing.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+class CopyTest extends ClientTestBase {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "(DELIMITER '|', NULL 'nil')",
+                "CSV HEADER",
+                "(FORMAT csv, QUOTE '''', ESCAPE '\\', DELIMITER ';')",
+                "(FORMAT binary)"
+            })
+    void outputLoadsBackUnchangedWhenSplitAtAnyByte(String options) throws Exception {
+        execute("""
+                CREATE TABLE source AS
+                SELECT n, note, (n / 7.0)::numeric(20,4) AS weight, DATE '2026-01-01' + n AS day, ARRAY[note, NULL] AS tags
+                FROM generate_series(-3, 3) n,
+                     unnest(ARRAY[NULL, '', 'a,b;c|d', E'line\\nbreak\\r\\ttab', '"''', '\\N', '\\.', '\\', 'é🚚']) note""", "CREATE TABLE target AS SELECT * FROM source WITH NO DATA");
+        byte[] data = copyOut("COPY source TO STDOUT " + options);
+
+        long rowCount = connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY target FROM STDIN " + options, new ByteArrayInputStream(data), 3);
+
+        assertThat(rowCount).isEqualTo(63);
+        assertThat(query("SELECT * FROM target ORDER BY 1, 2")).isEqualTo(query("SELECT * FROM source ORDER BY 1, 2"));
+    }
+
+    @Test
+    void followsPostgresqlTextAndCsvRules() throws Exception {
+        execute("CREATE TABLE t (n int, note text, unlisted int)");
+
+        copyIn("COPY t (note, n) FROM STDIN", "\\x41\\102\\q\t1\r\n\\N\t2\n\\.\nignored");
+        copyIn(
+                "COPY t (n, note) FROM STDIN (FORMAT csv, HEADER match)",
+                "n,note\n3,\n4,\"\"\n5,a\"b,c\"d\r6,\"x\"\"y\"");
+        copyIn("COPY t (n, note) FROM STDIN (FORMAT csv, FORCE_NULL (n), FORCE_NOT_NULL (note))", "\"\",\n");
+
+        assertThat(query("SELECT n, note FROM t ORDER BY n"))
+                .containsExactly("1|ABq", "2|null", "3|null", "4|", "5|ab,cd", "6|x\"y", "null|");
+        assertThat(new String(
+                        copyOut(
+                                "COPY (SELECT n, note FROM t WHERE n IN (3, 4, 6) ORDER BY n) TO STDOUT (FORMAT csv, HEADER)"),
+                        UTF_8))
+                .isEqualTo("n,note\n3,\n4,\"\"\n6,\"x\"\"y\"\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            x,b     | 22P02 | line 10003, column n
+            1,abcd  | 22001 | line 10003, column code
+            ,b      | 23502 | line 10003
+            1       | 22P04 | missing data for column "code" (COPY t, line 10003)
+            1,b,c   | 22P04 | extra data after last expected column (COPY t, line 10003)
+            1,"b    | 22P04 | unterminated CSV quoted field (COPY t, line 10003)
+            """)
+    void failedLoadNamesTheLineAndStoresNothing(String badLine, String expectedSqlState, String expectedMessage)
+            throws SQLException {
+        execute("CREATE TABLE t (n int NOT NULL, code varchar(3))");
+
+        assertThatThrownBy(() -> copyIn(
+                        "COPY t FROM STDIN CSV",
+                        "1,\"a\nb\"\n" + "2,b\n".repeat(10_000) + badLine + "\n" + "3,c\n".repeat(10_000)))
+                .hasFieldOrPropertyWithValue("SQLState", expectedSqlState)
+                .hasMessageContaining(expectedMessage);
+
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
+    }
+
+    @Test
+    void abortedLoadStoresNothing() throws SQLException {
+        execute("CREATE TABLE t (n int)");
+        org.postgresql.copy.CopyIn copy =
+                connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t FROM STDIN");
+        copy.writeToCopy("1\n".getBytes(UTF_8), 0, 2);
+
+        copy.cancelCopy();
+
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
+    }
+
+    @Test
+    void refusesServerFilesAndUnknownOptions() throws SQLException {
+        execute("CREATE TABLE t (n int)");
+
+        assertFails("COPY t FROM 'data.csv'", "0A000");
+        assertFails("COPY t FROM STDIN (COLOR 'red')", "42601");
+        assertFails("COPY t TO STDOUT (DELIMITER 'ab')", "0A000");
+    }
+
+    private void copyIn(String sql, String data) throws SQLException, IOException {
+        connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(data));
+    }
+
+    private byte[] copyOut(String sql) throws SQLException, IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, output);
+        return output.toByteArray();
+    }
+}

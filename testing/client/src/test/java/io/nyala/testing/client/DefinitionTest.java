@@ -1,0 +1,155 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DefinitionTest extends ClientTestBase {
+    @Test
+    void alteredTableKeepsRenamedDataAndForgetsDroppedData() throws SQLException {
+        execute(
+                "CREATE TABLE t (id int NOT NULL, note text, day date) PARTITIONED BY (day)",
+                "INSERT INTO t VALUES (1, 'a', '2026-01-01')",
+                "ALTER TABLE t RENAME COLUMN id TO key",
+                "ALTER TABLE t DROP COLUMN note, ADD COLUMN note text, ALTER COLUMN key TYPE bigint",
+                "ALTER TABLE t RENAME TO u",
+                "INSERT INTO u VALUES (3000000000, '2026-01-02', 'b')");
+
+        assertThat(query("SELECT * FROM u ORDER BY key"))
+                .containsExactly("1|2026-01-01|null", "3000000000|2026-01-02|b");
+        assertThat(query("DESCRIBE u")).containsExactly("key|bigint|f|f", "day|date|t|t", "note|text|t|f");
+    }
+
+    @Test
+    void reportsInvalidDefinitions() throws SQLException {
+        execute(
+                "CREATE TABLE t (id int NOT NULL, day date, note text) PARTITIONED BY (day)",
+                "CREATE VIEW v AS SELECT id FROM t");
+
+        assertFails("CREATE TABLE t (a int)", "42P07");
+        assertFails("CREATE TABLE u (a int, a int)", "42701");
+        assertFails("CREATE TABLE u (a int) PARTITIONED BY (b)", "42703");
+        assertFails("CREATE TABLE absent.u (a int)", "3F000");
+        assertFails("CREATE TABLE pg_catalog.u (a int)", "42501");
+        assertFails("CREATE SCHEMA system", "42939");
+        assertFails("CREATE UNIQUE INDEX ON t (id)", "0A000");
+        assertFails("DROP TABLE absent", "42P01");
+        assertFails("DROP TABLE v", "42809");
+        assertFails("DROP TABLE t", "2BP01");
+        assertFails("DROP SCHEMA " + schemaName, "2BP01");
+        assertFails("ALTER TABLE t ADD COLUMN id int", "42701");
+        assertFails("ALTER TABLE t DROP COLUMN id", "2BP01");
+        assertFails("ALTER TABLE t DROP PARTITION (id = 1)", "42P10");
+        assertFails("INSERT INTO v VALUES (1)", "42809");
+        assertFails("INSERT INTO t VALUES (NULL, NULL)", "23502");
+        assertFails("INSERT INTO t SELECT NULL, NULL FROM generate_series(1, 2)", "23502");
+    }
+
+    @Test
+    void conditionalStatementsSkipWithoutError() throws SQLException {
+        execute(
+                "CREATE TABLE t (id int)",
+                "CREATE TABLE IF NOT EXISTS t (other text)",
+                "CREATE TABLE IF NOT EXISTS t AS SELECT 1",
+                "ALTER TABLE t ADD COLUMN IF NOT EXISTS id text, DROP COLUMN IF EXISTS absent",
+                "ALTER TABLE IF EXISTS absent ADD COLUMN id text",
+                "DROP TABLE IF EXISTS absent, absent.t");
+
+        assertThat(query("DESCRIBE t")).containsExactly("id|integer|t|f");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
+    }
+
+    @Test
+    void overwriteReplacesOnlyWrittenPartitions() throws SQLException {
+        execute(
+                "CREATE TABLE t PARTITIONED BY (part) AS SELECT n, n % 3 AS part FROM generate_series(1, 9) n",
+                "INSERT OVERWRITE t SELECT n * 10, part FROM t WHERE n = 4");
+
+        assertThat(query("SELECT part, sum(n) FROM t GROUP BY 1 ORDER BY 1")).containsExactly("0|18", "1|40", "2|15");
+    }
+
+    @Test
+    void dropsPartitionsByValueRangeAndNull() throws SQLException {
+        execute(
+                "CREATE TABLE t (n int, day int, region text) PARTITIONED BY (day, region)",
+                "INSERT INTO t VALUES (1, 1, 'a'), (2, 1, 'b'), (3, 2, 'a'), (4, 3, NULL), (5, 3, 'a'), (6, 4, 'b'), (7, 5, 'b')");
+        assertFails("ALTER TABLE t DROP PARTITION (day = 3.6)", "22023");
+
+        execute(
+                "ALTER TABLE t DROP PARTITION (day = 1)",
+                "ALTER TABLE t DROP PARTITION (region IS NULL)",
+                "ALTER TABLE t DROP PARTITION (day > 2, day <= 4)");
+
+        assertThat(query("SELECT n FROM t ORDER BY n")).containsExactly("3", "7");
+        assertThat(query("SHOW PARTITIONS t"))
+                .satisfiesExactly(
+                        row -> assertThat(row).startsWith("2|a|1|1|"),
+                        row -> assertThat(row).startsWith("5|b|1|1|"));
+        execute("TRUNCATE t");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
+    }
+
+    @Test
+    void viewsKeepTheirColumnsAndDropWithCascade() throws SQLException {
+        execute(
+                "CREATE TABLE t AS SELECT 1 AS a, 2 AS b",
+                "CREATE VIEW v AS SELECT * FROM t",
+                "CREATE VIEW w (x) AS SELECT a FROM v",
+                "ALTER TABLE t ADD COLUMN c int",
+                "CREATE OR REPLACE VIEW w (x, y) AS SELECT a, b FROM v");
+        assertFails("CREATE OR REPLACE VIEW w AS SELECT 'text' AS x", "42P16");
+
+        assertThat(query("SELECT * FROM v")).containsExactly("1|2");
+        assertThat(query("SELECT x + y FROM w")).containsExactly("3");
+        assertThat(query("SHOW TABLES LIKE 'w%'")).containsExactly("w|" + schemaName + "|view");
+        execute(
+                "DROP VIEW v, w",
+                "CREATE VIEW v AS SELECT a FROM t",
+                "ALTER TABLE t DROP COLUMN b",
+                "DROP TABLE t CASCADE");
+        assertThat(query("SHOW TABLES")).isEmpty();
+    }
+
+    @Test
+    void showCreateTableRecreatesTheTable() throws SQLException {
+        execute(
+                "CREATE TABLE \"Odd \"\"name\" (\"select\" numeric(12,2) NOT NULL, tags text[], day date) PARTITIONED BY (day)");
+        List<String> statement = query("SHOW CREATE TABLE \"Odd \"\"name\"");
+
+        execute("DROP TABLE \"Odd \"\"name\"", statement.getFirst());
+
+        assertThat(query("SHOW CREATE TABLE \"Odd \"\"name\"")).isEqualTo(statement);
+        assertThat(statement.getFirst()).contains("\"select\" numeric(12,2) NOT NULL", "PARTITIONED BY (day)");
+    }
+
+    @Test
+    void explainRunsTheStatementOnlyWithAnalyze() throws SQLException {
+        execute("CREATE TABLE t (n int)", "EXPLAIN INSERT INTO t VALUES (1)");
+
+        assertThat(query("EXPLAIN ANALYZE INSERT INTO t VALUES (2)"))
+                .anyMatch(line -> line.startsWith("Execution Time"));
+        assertThat(query("SELECT n FROM t")).containsExactly("2");
+    }
+
+    @Test
+    void systemTablesDescribeNodesPartitionsFilesAndQueries() throws SQLException {
+        execute(
+                "CREATE TABLE t PARTITIONED BY (part) AS SELECT n, n % 2 AS part FROM generate_series(1, 5) n",
+                "SELECT sum(n) AS marker FROM t");
+        String condition = " WHERE table_name = 't' AND schema_name = current_schema ORDER BY 1";
+
+        assertThat(query("SELECT count(*) FROM system.nodes WHERE state = 'alive' AND incarnation > 0"))
+                .containsExactly("3");
+        assertThat(query("SELECT partition, row_count FROM system.partitions" + condition))
+                .containsExactly("part=0|2", "part=1|3");
+        assertThat(query("SELECT DISTINCT replica_count FROM system.files" + condition))
+                .containsExactly("3");
+        assertThat(
+                        cluster.executeSql(
+                                1,
+                                "SELECT state, user_name, attempt_count FROM system.queries WHERE text LIKE 'SELECT sum(n) AS marker%'"))
+                .containsExactly(List.of("finished", "admin", "1"));
+    }
+}

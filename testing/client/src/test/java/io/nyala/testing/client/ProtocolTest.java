@@ -1,0 +1,176 @@
+package io.nyala.testing.client;
+
+import static io.nyala.testing.client.WireClient.encodeFields;
+import static io.nyala.testing.client.WireClient.encodeMessage;
+import static io.nyala.testing.client.WireClient.encodeStartup;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.cli.cluster.ClusterDirectory;
+import java.io.IOException;
+import java.net.URI;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ProtocolTest extends ClientTestBase {
+    private static final byte[] SYNC = encodeMessage('S');
+    private static final short NONE = 0;
+
+    private WireClient client;
+
+    @BeforeEach
+    void logIn() throws IOException {
+        client = openWireClient();
+    }
+
+    @AfterEach
+    void closeClient() throws IOException {
+        client.close();
+    }
+
+    @Test
+    void answersTextWithoutAStatement() throws IOException {
+        client.sendBytes(
+                encodeMessage('Q', " ; -- ping"),
+                encodeParse(""),
+                encodeBind(""),
+                encodeMessage('D', 'P', ""),
+                encodeExecute("", 0),
+                SYNC);
+
+        assertThat(client.readSummaries('Z')).containsExactly("I", "Z:I");
+        assertThat(client.readSummaries('Z')).containsExactly("1", "2", "n", "I", "Z:I");
+    }
+
+    @Test
+    void sendsExactTagsForEachStatementOfAMessage() throws IOException {
+        client.sendBytes(
+                encodeMessage(
+                        'Q',
+                        "BEGIN; CREATE TABLE t AS SELECT 1 AS n; INSERT INTO t VALUES (2), (3); SET application_name = 'a'; SELECT n FROM t WHERE n > 2"));
+
+        assertThat(client.readSummaries('Z'))
+                .containsExactly("C:BEGIN", "C:SELECT 1", "C:INSERT 0 2", "C:SET", "T", "D", "C:SELECT 1", "S", "Z:T");
+    }
+
+    @Test
+    void errorDiscardsThePipelineUntilSyncAndRollsItBack() throws IOException, SQLException {
+        execute("CREATE TABLE t (n int)");
+
+        client.sendBytes(
+                encodeParse("INSERT INTO t VALUES (1)"),
+                encodeBind(""),
+                encodeExecute("", 0),
+                encodeParse("SELECT 1 / 0"),
+                encodeBind(""),
+                encodeExecute("", 0),
+                encodeParse("INSERT INTO t VALUES (2)"),
+                encodeBind(""),
+                encodeExecute("", 0),
+                SYNC);
+
+        assertThat(client.readSummaries('Z')).containsExactly("1", "2", "C:INSERT 0 1", "1", "2", "E:22012", "Z:I");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
+    }
+
+    @Test
+    void flushDeliversRowsOfASuspendedPortal() throws IOException {
+        client.sendBytes(
+                encodeParse("SELECT * FROM generate_series(1, 3)"),
+                encodeBind("p"),
+                encodeExecute("p", 2),
+                encodeMessage('H'));
+        assertThat(client.readSummaries('s')).containsExactly("1", "2", "D", "D", "s");
+
+        client.sendBytes(encodeExecute("p", 2), SYNC, encodeExecute("p", 2), SYNC);
+
+        assertThat(client.readSummaries('Z')).containsExactly("D", "C:SELECT 1", "Z:I");
+        assertThat(client.readSummaries('Z')).containsExactly("E:34000", "Z:I");
+    }
+
+    @Test
+    void executingAPortalAgainDoesNotRepeatItsWrite() throws IOException, SQLException {
+        execute("CREATE TABLE t (n int)");
+
+        client.sendBytes(
+                encodeParse("INSERT INTO t VALUES (1)"),
+                encodeBind("p"),
+                encodeExecute("p", 0),
+                encodeExecute("p", 0),
+                SYNC);
+
+        assertThat(client.readSummaries('Z')).endsWith("Z:I");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("1");
+    }
+
+    @Test
+    void timeoutEndsACopyThatWaitsForData() throws IOException {
+        client.sendBytes(encodeMessage('Q', "CREATE TABLE t (n int); SET statement_timeout = 200; COPY t FROM STDIN"));
+        assertThat(client.readSummaries('Z')).containsExactly("C:CREATE TABLE", "C:SET", "G", "E:57014", "Z:I");
+
+        client.sendBytes(encodeMessage('d', "1\n".getBytes(UTF_8)), encodeMessage('c'), encodeMessage('Q', "SELECT 1"));
+
+        assertThat(client.readSummaries('Z')).containsExactly("T", "D", "C:SELECT 1", "Z:I");
+    }
+
+    @Test
+    void refusesInvalidTextAndParameters() throws IOException {
+        client.sendBytes(encodeMessage('Q', new byte[] {'\'', (byte) 0xC3, '\'', 0}));
+        assertThat(client.readSummaries('Z')).containsExactly("E:22021", "Z:I");
+
+        client.sendBytes(encodeParse("SELECT $1::int"), encodeBind(""), SYNC);
+        assertThat(client.readSummaries('Z')).containsExactly("1", "E:08P01", "Z:I");
+
+        client.sendBytes(encodeMessage('B', "", "", (short) 1, (short) 1, (short) 1, 3, new byte[3], NONE), SYNC);
+        assertThat(client.readSummaries('Z')).containsExactly("E:22P03", "Z:I");
+    }
+
+    @Test
+    void refusesAnOversizedMessageBeforeItsBodyArrives() throws IOException {
+        client.sendBytes(encodeFields('Q', 1 << 30));
+
+        assertThat(client.readSummaries('Z')).containsExactly("E:54000");
+    }
+
+    @Test
+    void refusesUnknownDatabasesSettingsAndProtocols() throws IOException {
+        assertThat(tryLogin("database", "absent")).isEqualTo("E:3D000");
+        assertThat(tryLogin("absent", "1")).isEqualTo("E:42704");
+        assertThat(tryLogin("TimeZone", "Mars/Olympus")).isEqualTo("E:22023");
+        try (WireClient other = new WireClient(URI.create(cluster.getSqlUrl(0)))) {
+            other.sendBytes(encodeStartup(2 << 16, "user", "admin", ""));
+            assertThat(other.readSummaries('Z')).containsExactly("E:0A000");
+        }
+    }
+
+    @Test
+    void negotiatesANewerMinorVersionDownAndRunsNothingBeforeAuthentication() throws IOException {
+        try (WireClient other = new WireClient(URI.create(cluster.getSqlUrl(0)))) {
+            other.sendBytes(
+                    encodeStartup(WireClient.PROTOCOL_VERSION + 2, "user", "admin", ""),
+                    encodeMessage('Q', "SELECT 1"));
+
+            assertThat(other.readSummaries('Z')).containsExactly("v", "R", "E:08P01");
+        }
+    }
+
+    private static String tryLogin(String... parameters) throws IOException {
+        try (WireClient other = new WireClient(URI.create(cluster.getSqlUrl(0)))) {
+            return other.logIn(ClusterDirectory.ADMIN_NAME, cluster.getAdminPassword(), parameters);
+        }
+    }
+
+    private static byte[] encodeParse(String sql) {
+        return encodeMessage('P', "", sql, NONE);
+    }
+
+    private static byte[] encodeBind(String portalName) {
+        return encodeMessage('B', portalName, "", NONE, NONE, NONE);
+    }
+
+    private static byte[] encodeExecute(String portalName, int maxRowCount) {
+        return encodeMessage('E', portalName, maxRowCount);
+    }
+}
