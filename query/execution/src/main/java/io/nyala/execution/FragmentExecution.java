@@ -1,5 +1,6 @@
 package io.nyala.execution;
 
+import io.nyala.execution.compile.SharedResults;
 import io.nyala.execution.compile.FragmentEnvironment;
 import io.nyala.execution.compile.PipelineCompiler;
 import io.nyala.execution.exchange.ExchangeSource;
@@ -48,9 +49,9 @@ final class FragmentExecution {
     }
 
     void startPipelines(
-            FragmentAssignment assignment, TableAccess tableAccess, QueryMemory memory, EvaluationContext context) {
+            FragmentAssignment assignment, TableAccess tableAccess, QueryMemory memory, SharedResults sharedResults, EvaluationContext context) {
         CompletableFuture<Void> outputFuture = PipelineCompiler.scheduleFragment(
-                new FragmentEnvironment(assignment, tableAccess, memory, context, instanceCounts, nodeStatistics),
+                new FragmentEnvironment(assignment, tableAccess, memory, sharedResults, context, instanceCounts, nodeStatistics),
                 group);
         group.submitAction(outputFuture, group::stopTasks);
         startNanos = System.nanoTime() - queryStartNanos;

@@ -1,5 +1,7 @@
 package io.nyala.execution;
 
+import io.nyala.plan.Fragment;
+import io.nyala.execution.compile.SharedResults;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.exchange.ExchangeSink;
@@ -41,20 +43,31 @@ final class QueryExecution implements QueryHandle {
     void startFragments(List<FragmentAssignment> assignments, TableAccess tableAccess, EvaluationContext context) {
         List<FragmentExecution> executions = new ArrayList<>(assignments.size());
         CompletableFuture<?>[] endFutures = new CompletableFuture<?>[assignments.size()];
-        for (FragmentAssignment assignment : assignments) {
-            ExchangeSink sink = assignment.sink();
-            TaskGroup group = new TaskGroup(queue, this::reportError, sink::isAbandoned);
+        List<CompletableFuture<Void>> senderFutures = new ArrayList<>(assignments.size());
+for (FragmentAssignment assignment : assignments) {
+ ExchangeSink sink = assignment.sink();
+            boolean isShared = assignment.fragment().output() == Fragment.Output.LOCAL;
+TaskGroup group = new TaskGroup(queue, this::reportError, isShared ? () -> false : sink::isAbandoned);
+            if (!isShared) {
+                senderFutures.add(group.getTerminationFuture());
+            }
             FragmentExecution fragment = new FragmentExecution(assignment, group, startNanos);
             endFutures[executions.size()] = group.getTerminationFuture().thenRun(() -> endFragment(fragment, sink));
             executions.add(fragment);
         }
         fragments = executions;
         CompletableFuture.allOf(endFutures).thenRun(this::endQuery);
+        if (senderFutures.size() < executions.size()) {
+            // Once every fragment that sends rows has ended, nothing needs the rest of a shared result.
+            CompletableFuture.allOf(senderFutures.toArray(CompletableFuture<?>[]::new))
+                    .thenRun(() -> executions.forEach(FragmentExecution::stopTasks));
+        }
+        SharedResults sharedResults = new SharedResults();
         // One task compiles every fragment, so that a small query wakes one thread.
         TaskGroup compilationGroup = new TaskGroup(queue, this::reportError, () -> false);
         compilationGroup.submitAction(TaskGroup.READY, () -> {
             for (int index = 0; index < executions.size(); index++) {
-                executions.get(index).startPipelines(assignments.get(index), tableAccess, memory, context);
+                executions.get(index).startPipelines(assignments.get(index), tableAccess, memory, sharedResults, context);
             }
         });
         if (failure.get() != null) {

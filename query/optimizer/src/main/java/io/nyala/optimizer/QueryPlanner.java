@@ -1,57 +1,55 @@
 package io.nyala.optimizer;
 
-import io.nyala.function.EvaluationContext;
-import io.nyala.function.expression.Expression.Column;
-import io.nyala.optimizer.estimate.CardinalityEstimator;
-import io.nyala.optimizer.estimate.CostModel;
-import io.nyala.optimizer.estimate.PlanCost;
-import io.nyala.optimizer.fragment.Fragmenter;
-import io.nyala.optimizer.join.ChooseBuildSides;
-import io.nyala.optimizer.join.ExtractJoinKeys;
-import io.nyala.optimizer.join.ReorderJoins;
-import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.rule.AggregateEagerly;
+import io.nyala.optimizer.join.ChooseBuildSides;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.subquery.DecorrelateSubqueries;
+import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.function.EvaluationContext;
+import io.nyala.optimizer.join.ExtractJoinKeys;
+import io.nyala.optimizer.fragment.Fragmenter;
+import java.util.HashSet;
 import io.nyala.optimizer.rule.InferPredicates;
 import io.nyala.optimizer.rule.InheritInputOrder;
+import io.nyala.optimizer.share.InlineSharedPlans;
+import io.nyala.plan.PlanNode.Join;
+import java.util.List;
 import io.nyala.optimizer.rule.MergeProjections;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.PlanNode.Project;
 import io.nyala.optimizer.rule.PruneColumns;
 import io.nyala.optimizer.rule.PushLimits;
 import io.nyala.optimizer.rule.PushPredicates;
+import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.rule.RemoveRedundantOperators;
 import io.nyala.optimizer.rule.RemoveUnusedSorts;
+import io.nyala.optimizer.join.ReorderJoins;
+import io.nyala.optimizer.share.SeparateRepeatedPlans;
+import java.util.Set;
+import io.nyala.optimizer.share.ShareEqualSubplans;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.optimizer.rule.SimplifyExpressions;
 import io.nyala.optimizer.rule.SimplifyOuterJoins;
 import io.nyala.optimizer.rule.SplitDistinctAggregates;
-import io.nyala.optimizer.subquery.DecorrelateSubqueries;
-import io.nyala.optimizer.tree.Plans;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.DependentJoin;
-import io.nyala.plan.PlanNode.Join;
-import io.nyala.plan.PlanNode.Project;
-import io.nyala.plan.PlanTraversal;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Turns the analyzer's plan into fragments. docs/planning.md describes the passes. */
 public final class QueryPlanner {
     private final PlanningContext context;
-    private final EvaluationContext evaluationContext;
-    private final PartitionPruner pruner;
-    private final CardinalityEstimator estimator;
-    private final CostModel costModel;
-    private final PlanCost planCost;
+    private final PlanningState state;
+    private final SharedPlans sharedPlans;
+    private final ShareEqualSubplans sharingRule;
     private PlanNode plan;
 
     private QueryPlanner(PlanNode root, PlanningContext context) {
-        this.plan = root;
         this.context = context;
-        this.evaluationContext = context.evaluationContext();
-        this.pruner = new PartitionPruner(context);
-        this.estimator = new CardinalityEstimator(pruner);
-        this.costModel = new CostModel(context);
-        this.planCost = new PlanCost(estimator, costModel, pruner);
+        this.state = PlanningState.createState(context);
+        this.sharedPlans = state.sharedPlans();
+        this.sharingRule = new ShareEqualSubplans(sharedPlans);
+        this.plan = new SeparateRepeatedPlans(sharedPlans, context.columnAllocator()).rewritePlan(root);
     }
 
     /**
@@ -70,49 +68,83 @@ public final class QueryPlanner {
     }
 
     private PlannedQuery createPlan() {
-        plan = PruneColumns.rewritePlan(InheritInputOrder.rewritePlan(plan));
-        applyRule(OptionalRule.SIMPLIFY_EXPRESSIONS, root -> SimplifyExpressions.rewritePlan(root, evaluationContext));
-        // This precedes decorrelation, which may copy an outer query and must not copy it as a cross product.
-        pushPredicates();
-        if (PlanTraversal.containsNode(plan, DependentJoin.class::isInstance)) {
-            plan = new DecorrelateSubqueries(context).rewritePlan(plan);
-            applyRule(
-                    OptionalRule.SIMPLIFY_EXPRESSIONS,
-                    root -> SimplifyExpressions.rewritePlan(root, evaluationContext));
-            pushPredicates();
+        applyRule(PruneColumns::fixRecursionColumns);
+applyRule(InheritInputOrder::rewritePlan);
+        boolean maySharePlans = context.isEnabled(OptionalRule.SHARE_SUBPLANS) && ShareEqualSubplans.scansTableTwice(plan);
+        if (!maySharePlans) {
+            pruneColumns();
         }
-        boolean hasJoins = PlanTraversal.containsNode(plan, Join.class::isInstance);
-        if (hasJoins) {
-            applyRule(OptionalRule.PUSH_PREDICATES, SimplifyOuterJoins::rewritePlan);
-            pushPredicates();
-            applyRule(OptionalRule.INFER_PREDICATES, new InferPredicates(evaluationContext)::rewritePlan);
+        normalizePlan();
+        if (maySharePlans) {
+            plan = sharingRule.rewritePlan(plan);
         }
-        plan = RemoveUnusedSorts.rewritePlan(plan);
-        applyRule(OptionalRule.REMOVE_REDUNDANT_OPERATORS, new RemoveRedundantOperators(pruner)::rewritePlan);
         applyRule(OptionalRule.SPLIT_DISTINCT_AGGREGATES, new SplitDistinctAggregates(context)::rewritePlan);
-        if (hasJoins) {
-            planJoins();
+        if (maySharePlans || containsNode(Join.class)) {
+            pruneColumns();
+            applyRule(this::planJoins);
         }
         applyRule(OptionalRule.PUSH_LIMITS, PushLimits::rewritePlan);
-        plan = MergeProjections.rewritePlan(PruneColumns.rewritePlan(plan));
-        return new Fragmenter(context, pruner, estimator, costModel, planCost).createFragments(plan);
+        pruneColumns();
+        applyRule(MergeProjections::rewritePlan);
+        applyRule(OptionalRule.REDUCE_PROBE_SIDES, new ReduceProbeSides(state)::rewritePlan);
+        return new Fragmenter(state).createFragments(plan);
     }
 
-    private void planJoins() {
-        plan = PruneColumns.rewritePlan(plan);
-        applyRule(OptionalRule.REORDER_JOINS, new ReorderJoins(estimator, costModel)::rewritePlan);
-        plan = PruneColumns.rewritePlan(ExtractJoinKeys.rewritePlan(plan, context.columnAllocator()));
-        applyRule(OptionalRule.AGGREGATE_EAGERLY, new AggregateEagerly(context, estimator, planCost)::rewritePlan);
-        applyRule(OptionalRule.CHOOSE_BUILD_SIDES, root -> ChooseBuildSides.rewritePlan(root, estimator, costModel));
+    /** Applies the rules that need no estimates. */
+    private void normalizePlan() {
+        EvaluationContext evaluationContext = context.evaluationContext();
+        UnaryOperator<PlanNode> simplifyExpressions = root -> SimplifyExpressions.rewritePlan(root, evaluationContext);
+        UnaryOperator<PlanNode> pushPredicates = new PushPredicates(evaluationContext)::rewritePlan;
+        applyRule(OptionalRule.SIMPLIFY_EXPRESSIONS, simplifyExpressions);
+        // This precedes decorrelation, which may copy an outer query and must not copy it as a cross product.
+        applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
+        if (containsNode(DependentJoin.class)) {
+            applyRule(new DecorrelateSubqueries(context, sharedPlans)::rewritePlan);
+            applyRule(OptionalRule.SIMPLIFY_EXPRESSIONS, simplifyExpressions);
+            applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
+        }
+        if (containsNode(Join.class)) {
+            applyRule(OptionalRule.PUSH_PREDICATES, SimplifyOuterJoins::rewritePlan);
+            applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
+            applyRule(OptionalRule.INFER_PREDICATES, new InferPredicates(evaluationContext)::rewritePlan);
+        }
+        applyRule(RemoveUnusedSorts::rewritePlan);
+        applyRule(OptionalRule.REMOVE_REDUNDANT_OPERATORS, new RemoveRedundantOperators(state.pruner())::rewritePlan);
     }
 
-    private void pushPredicates() {
-        applyRule(OptionalRule.PUSH_PREDICATES, new PushPredicates(evaluationContext)::rewritePlan);
+    /** Applies the cost-based rules to one tree. They have already been applied to the shared plans that it reads. */
+    private PlanNode planJoins(PlanNode original) {
+        PlanNode root = original;
+        if (context.isEnabled(OptionalRule.INLINE_SUBPLANS)) {
+            root = new InlineSharedPlans(state, sharingRule::isOptional).rewritePlan(root);
+        }
+        if (context.isEnabled(OptionalRule.REORDER_JOINS)) {
+            root = new ReorderJoins(state.estimator(), state.costModel()).rewritePlan(root);
+        }
+        root = PruneColumns.rewritePlan(ExtractJoinKeys.rewritePlan(root, context.columnAllocator()));
+        if (context.isEnabled(OptionalRule.AGGREGATE_EAGERLY)) {
+            root = new AggregateEagerly(context, state.estimator(), state.planCost()).rewritePlan(root);
+        }
+        return context.isEnabled(OptionalRule.CHOOSE_BUILD_SIDES)
+                ? ChooseBuildSides.rewritePlan(root, state.estimator(), state.costModel())
+                : root;
+    }
+
+    private void pruneColumns() {
+        plan = PruneColumns.rewritePlans(plan, sharedPlans);
+    }
+
+    private boolean containsNode(Class<? extends PlanNode> nodeClass) {
+        return PlanTraversal.containsNode(plan, node -> nodeClass.isInstance(node) || node instanceof SharedScan);
     }
 
     private void applyRule(OptionalRule rule, UnaryOperator<PlanNode> rewriter) {
         if (context.isEnabled(rule)) {
-            plan = rewriter.apply(plan);
+            applyRule(rewriter);
         }
+    }
+
+    private void applyRule(UnaryOperator<PlanNode> rewriter) {
+        plan = sharedPlans.rewritePlans(plan, rewriter);
     }
 }

@@ -4,7 +4,7 @@ import io.nyala.function.expression.Expression.Column;
 import java.util.List;
 
 /**
- * A part of a plan that runs on one or more nodes and sends its rows to one consuming fragment. It must give the right
+ * A part of a plan that runs on one or more nodes and sends its rows to one consuming fragment, or keeps them. It must give the right
  * result for any node count of at least 1 that its placement allows.
  *
  * @param hashColumns the output columns that choose the receiving node, if output is HASH
@@ -25,7 +25,9 @@ public record Fragment(
         /** On the nodes that are assigned files of its non-replicated scans. All its remote sources are BROADCAST. */
         SOURCE,
         /** On a number of nodes that follows estimatedInputBytes. All its scans are replicated. */
-        HASH
+        HASH,
+        /** On the nodes of the SOURCE fragment hashGroup, whose LOCAL output it reads. All its scans are replicated. */
+        COLOCATED
     }
 
     public enum Output {
@@ -34,6 +36,8 @@ public record Fragment(
         /** Every row to every node of the consumer, which is a gather if the consumer has one node. */
         BROADCAST,
         /** Each row to one node of the consumer. */
-        HASH
+        HASH,
+        /** Kept in the node's memory for SharedScans, whose fragments run on the same nodes. */
+        LOCAL
     }
 }

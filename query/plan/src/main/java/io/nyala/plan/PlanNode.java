@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A relational operator. The analyzer, the optimizer and the executor share this one tree. Operators refer to columns
  * by id; the batches of a node hold getOutputColumns() in that order, and no id occurs twice in it.
  *
+ * <p>The analyzer may use one node object at each reference of a CTE, under a Project with new output columns.
+ *
  * <p>Row order is defined above a Sort or TopN, and is kept by Filter, Project, Limit and Unnest.
  */
 public sealed interface PlanNode {
@@ -258,6 +260,18 @@ public sealed interface PlanNode {
 
     /** Reads, in any order, the rows that fragment fragmentId sends to this node. Columns correspond by position. */
     record RemoteSource(int fragmentId, List<Column> outputs) implements PlanNode {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /**
+     * Reads, in any order, the rows that the fragment sharedId with LOCAL output has produced on this node.
+     *
+     * @param columnIndexes the index of each output in the outputs of that fragment
+     */
+    record SharedScan(int sharedId, List<Column> outputs, List<Integer> columnIndexes) implements PlanNode {
         @Override
         public List<Column> getOutputColumns() {
             return outputs;

@@ -55,7 +55,8 @@ final class PlanReader extends ExpressionReader {
                         readList(this::readScanColumn),
                         readList(input::readString),
                         readColumn());
-            case REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns());
+            case SHARED_SCAN -> new PlanNode.SharedScan(input.readUInt32(), readColumns(), readList(input::readUInt32));
+ case REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns());
         };
     }
 

@@ -1,5 +1,7 @@
 package io.nyala.plan;
 
+import io.nyala.plan.PlanNode.SharedScan;
+
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Expand;
@@ -95,7 +97,7 @@ public final class PlanTraversal {
         PlanNode first = inputs.getFirst();
         PlanNode last = inputs.getLast();
         return switch (node) {
-            case TableScan _, VirtualScan _, Values _, WorkTableScan _, RemoteSource _ -> node;
+            case TableScan _, VirtualScan _, Values _, WorkTableScan _, RemoteSource _, SharedScan _ -> node;
             case Filter filter -> new Filter(first, filter.condition());
             case Project project -> new Project(first, project.outputs(), project.expressions());
             case Unnest unnest -> new Unnest(first, unnest.calls(), unnest.ordinality());

@@ -77,6 +77,12 @@ final class PlanWriter extends ExpressionWriter {
                 output.writeUInt32NoTag(source.fragmentId());
                 writeColumns(source.outputs());
             }
+            case PlanNode.SharedScan scan -> {
+                writeEnum(NodeTag.SHARED_SCAN);
+                output.writeUInt32NoTag(scan.sharedId());
+                writeColumns(scan.outputs());
+                writeList(scan.columnIndexes(), output::writeUInt32NoTag);
+            }
             case PlanNode.VirtualScan _, PlanNode.DependentJoin _ ->
                 throw new IllegalArgumentException(node.getClass().getSimpleName() + " cannot be sent to a worker");
         }

@@ -21,7 +21,7 @@ final class WireTags {
         RECURSIVE_UNION,
         WORK_TABLE_SCAN,
         TABLE_WRITE,
-        REMOTE_SOURCE
+        REMOTE_SOURCE, SHARED_SCAN
     }
 
     enum ExpressionTag {

@@ -1,5 +1,7 @@
 package io.nyala.plan;
 
+import io.nyala.plan.PlanNode.SharedScan;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +103,7 @@ final class PlanCodecTest {
                 List.of(List.of(ID), List.of(WEIGHT)),
                 List.of(FLAG));
         node = new RecursiveUnion(4, node, new WorkTableScan(4, List.of(ID)), true, List.of(ID));
+ node = new Join(JoinKind.FULL, node, new SharedScan(6, List.of(ID), List.of(3)), List.of(), FLAG, null);
         Fragment fragment = createFragment(new TableWrite(node, 17, SCAN_COLUMNS, List.of("id", "wéight"), TAGS));
 
         assertThat(PlanCodec.decodeFragment(PlanCodec.encodeFragment(fragment))).isEqualTo(fragment);

@@ -69,6 +69,8 @@ public final class FragmentScheduler {
             if (fragment.placement() == Fragment.Placement.HASH) {
                 nodesByFragmentId.set(
                         fragment.id(), Objects.requireNonNull(nodesByHashGroup.get(fragment.hashGroup())));
+            } else if (fragment.placement() == Fragment.Placement.COLOCATED) {
+                nodesByFragmentId.set(fragment.id(), nodesByFragmentId.get(fragment.hashGroup()));
             }
             nodesByFragmentId.get(fragment.id()).forEach(node -> node.fragmentIds.add(fragment.id()));
         }

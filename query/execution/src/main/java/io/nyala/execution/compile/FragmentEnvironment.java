@@ -13,7 +13,7 @@ import java.util.Map;
 public record FragmentEnvironment(
         FragmentAssignment assignment,
         TableAccess tableAccess,
-        QueryMemory memory,
+        QueryMemory memory, SharedResults sharedResults,
         EvaluationContext evaluationContext,
         InstanceCounts instanceCounts,
         Map<PlanNode, NodeStatistics> statistics) {}

@@ -1,5 +1,6 @@
 package io.nyala.execution.compile;
 
+import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.exchange.ExchangeInput;
 import io.nyala.execution.exchange.ExchangeOutput;
@@ -40,6 +41,11 @@ public final class PipelineCompiler {
         Fragment fragment = environment.assignment().fragment();
         RowStream stream = compiler.compileAllColumns(fragment.root(), fragment.output() == Fragment.Output.RESULT);
         NodeContext context = compiler.createContext(fragment.root());
+        if (fragment.output() == Fragment.Output.LOCAL) {
+            RowStore rows = new RowStore(Columns.getTypes(stream.columns()), context);
+            return Pipeline.schedulePipelines(stream.pipelines(), rows.createSinkFactory(() -> Pipeline.READY), context)
+                    .thenRun(() -> environment.sharedResults().getRowsFuture(fragment.id()).complete(rows));
+        }
         return Pipeline.schedulePipelines(
                 stream.pipelines(),
                 new ExchangeOutput(fragment, environment.assignment().sink(), context),
@@ -61,7 +67,8 @@ public final class PipelineCompiler {
             case PlanNode.TableScan node -> SourceCompiler.compileTableScan(this, node, demand);
             case PlanNode.Values node -> SourceCompiler.compileValues(this, node);
             case PlanNode.RemoteSource node -> SourceCompiler.compileRemoteSource(this, node);
-            case PlanNode.VirtualScan node ->
+            case PlanNode.SharedScan node -> SourceCompiler.compileSharedScan(this, node);
+ case PlanNode.VirtualScan node ->
                 openStream(new VirtualTableSource(node), createContext(node), node.outputs());
             case PlanNode.Filter node -> StreamingCompiler.compileFilter(this, node, demand);
             case PlanNode.Project node -> StreamingCompiler.compileProject(this, node, demand);

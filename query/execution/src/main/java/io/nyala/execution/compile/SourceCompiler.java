@@ -1,5 +1,8 @@
 package io.nyala.execution.compile;
 
+import io.nyala.execution.pipeline.NodeStatistics;
+import io.nyala.execution.operator.SelectOperator;
+import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.exchange.ExchangeInput;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.filter.ColumnFilter;
@@ -67,6 +70,13 @@ final class SourceCompiler {
         });
         return new RowStream(
                 compiler.openStream(source, context, node.outputs()).pipelines(), node.outputs(), true);
+    }
+
+    static RowStream compileSharedScan(PipelineCompiler compiler, PlanNode.SharedScan node) {
+        CompletableFuture<RowStore> rows = compiler.environment.sharedResults().getRowsFuture(node.sharedId());
+        int[] columnIndexes = node.columnIndexes().stream().mapToInt(Integer::intValue).toArray();
+        return compiler.openStreamAfter(rows, () -> rows.resultNow().createSourceFactory(), compiler.createContext(node), node.outputs())
+                .addOperator(() -> new SelectOperator(columnIndexes), new NodeStatistics(), node.outputs());
     }
 
     static RowStream compileRemoteSource(PipelineCompiler compiler, PlanNode.RemoteSource node) {

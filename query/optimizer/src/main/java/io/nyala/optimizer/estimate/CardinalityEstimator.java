@@ -1,5 +1,8 @@
 package io.nyala.optimizer.estimate;
 
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode.SharedScan;
+
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -47,10 +50,17 @@ public final class CardinalityEstimator {
     private static final double DEFAULT_ITERATION_COUNT = 10;
 
     private final PartitionPruner pruner;
+ private final SharedPlans sharedPlans;
     private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
 
-    public CardinalityEstimator(PartitionPruner pruner) {
+    public CardinalityEstimator(PartitionPruner pruner, SharedPlans sharedPlans) {
         this.pruner = pruner;
+        this.sharedPlans = sharedPlans;
+    }
+
+    /** Sets the estimate of a node that is known to emit the same rows as an already estimated one. */
+    public void assignEstimate(PlanNode node, Estimate estimate) {
+        estimates.put(node, estimate);
     }
 
     public Estimate estimateNode(PlanNode node) {
@@ -71,6 +81,12 @@ public final class CardinalityEstimator {
             case Unary unary -> estimateUnary(unary, columns);
             case Join join -> estimateJoin(join, columns);
             case UnionAll union -> estimateUnion(union, columns);
+            case SharedScan scan -> {
+                Estimate shared = estimateNode(sharedPlans.getPlan(scan.sharedId()));
+                Plans.zipColumns(scan.outputs(), sharedPlans.getSourceColumns(scan))
+                        .forEach((output, source) -> columns.putEstimate(output, shared.columns().estimateExpression(source)));
+                yield shared.rowCount();
+            }
             case VirtualScan scan -> addUnknown(node, scan.table().estimateRowCount(), columns);
             case Values values -> addUnknown(node, values.rows().size(), columns);
             case RecursiveUnion union ->

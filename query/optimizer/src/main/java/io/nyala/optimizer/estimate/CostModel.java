@@ -45,19 +45,55 @@ public final class CostModel {
 
     /** Returns the cost of a join, without its output, under its cheapest distribution. */
     public double estimateJoin(Estimate probe, Estimate build, boolean hasKeys, boolean canBroadcast) {
-        int probeNodeCount = estimateNodeCount(probe);
-        int buildNodeCount = estimateNodeCount(build);
-        double broadcastCost = estimateBroadcast(build, buildNodeCount, probeNodeCount);
         if (!hasKeys) {
             double pairCost = probe.rowCount() * build.rowCount() * PAIR_NANOS;
-            return broadcastCost + (canBroadcast ? pairCost : pairCost * probeNodeCount);
+            return estimateBroadcast(probe, build) + (canBroadcast ? pairCost : pairCost * estimateNodeCount(probe));
         }
-        int receiverCount = estimateReceiverCount(probe.getTotalBytes() + build.getTotalBytes());
-        double shuffleCost = estimateShuffle(probe, probeNodeCount, receiverCount)
-                + estimateShuffle(build, buildNodeCount, receiverCount)
-                + estimateBuild(build);
         return probe.rowCount() * PROBE_ROW_NANOS
-                + (canBroadcast && fitsEveryNode(build) ? Math.min(broadcastCost, shuffleCost) : shuffleCost);
+                + (canBroadcast && prefersBroadcast(probe, build) ? estimateBroadcast(probe, build) : estimatePartitioning(probe, build));
+    }
+
+    public boolean prefersBroadcast(Estimate probe, Estimate build) {
+        return fitsEveryNode(build) && estimateBroadcast(probe, build) <= estimatePartitioning(probe, build);
+    }
+
+    /** Returns what a semi join with broadcast keys saves by cutting probe to result before an exchange. */
+    public double estimateReductionSaving(Estimate probe, Estimate keys, Estimate result) {
+        double savedRowCount = probe.rowCount() - result.rowCount();
+        return savedRowCount / probe.rowCount() * estimateTransfer(probe)
+                + savedRowCount * PROBE_ROW_NANOS
+                - estimateBroadcast(probe, keys)
+                - estimateMaterialization(keys);
+    }
+
+    /** Returns the cost of keeping rows for several readers, and of reading them once. */
+    public double estimateMaterialization(Estimate rows) {
+        return 2 * estimateOutput(rows) + 2 * estimateStage(estimateNodeCount(rows));
+    }
+
+    public boolean canMaterialize(Estimate rows) {
+        return rows.getTotalBytes() <= maxBroadcastBytes * estimateNodeCount(rows);
+    }
+
+    /** Whether a broadcast is cheaper through the coordinator than directly from every sender to every receiver. */
+    public boolean prefersRelay(Estimate rows, int senderCount, int receiverCount) {
+        return estimateRelay(rows, senderCount, receiverCount) < (double) senderCount * receiverCount * STREAM_NANOS;
+    }
+
+    private double estimateRelay(Estimate rows, int senderCount, int receiverCount) {
+        // The coordinator alone sends every copy, which adds latency in proportion to all of them.
+        return (senderCount + receiverCount) * STREAM_NANOS + estimateStage(receiverCount) + receiverCount * estimateTransfer(rows);
+    }
+
+    private double estimateBroadcast(Estimate probe, Estimate build) {
+        return estimateBroadcast(build, estimateNodeCount(build), estimateNodeCount(probe));
+    }
+
+    private double estimatePartitioning(Estimate probe, Estimate build) {
+        int receiverCount = estimateReceiverCount(probe.getTotalBytes() + build.getTotalBytes());
+        return estimateShuffle(probe, estimateNodeCount(probe), receiverCount)
+                + estimateShuffle(build, estimateNodeCount(build), receiverCount)
+                + estimateBuild(build);
     }
 
     public double estimateOutput(Estimate output) {
@@ -88,7 +124,8 @@ public final class CostModel {
 
     /** Returns the cost of sending build to receiverCount nodes, each of which builds a hash table of it. */
     public double estimateBroadcast(Estimate build, int senderCount, int receiverCount) {
-        return receiverCount * (estimateTransfer(build) + estimateBuild(build) + senderCount * STREAM_NANOS);
+        return receiverCount * (estimateTransfer(build) + estimateBuild(build))
+   + Math.min((double) senderCount * receiverCount * STREAM_NANOS, estimateRelay(build, senderCount, receiverCount));
     }
 
     public double estimateShuffle(Estimate input, int senderCount, int receiverCount) {

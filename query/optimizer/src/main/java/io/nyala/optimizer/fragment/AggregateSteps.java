@@ -1,32 +1,43 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expression.Column;
-import io.nyala.function.expression.Expressions;
-import io.nyala.optimizer.tree.AggregateCalls;
-import io.nyala.optimizer.tree.ColumnRenamer;
-import io.nyala.optimizer.tree.Plans;
-import io.nyala.plan.AggregateCall;
-import io.nyala.plan.ColumnAllocator;
-import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.AggregateCall;
+import io.nyala.optimizer.tree.AggregateCalls;
 import io.nyala.plan.PlanNode.AggregateStep;
-import io.nyala.plan.PlanNode.Expand;
-import io.nyala.plan.PlanNode.Unary;
 import java.util.ArrayList;
-import java.util.HashMap;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expressions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.plan.PlanNode;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.PlanNode.Project;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import io.nyala.plan.PlanNode.Unary;
 
-/**
- * An aggregate split into steps that run where the rows are, and a step that merges their states.
- *
- * @param localSteps in execution order; the input of the first is the subplan to distribute
- */
-record AggregateSteps(List<Unary> localSteps, Aggregate finalStep) {
+/** Splits an aggregate into steps that run where the rows are, and a final step that merges their states. */
+final class AggregateSteps {
+    private final Aggregate aggregate;
+    private final ColumnAllocator allocator;
+    /** The state columns of each call, as the final step reads them. */
+    private final List<List<Column>> states;
+
+    AggregateSteps(Aggregate aggregate, ColumnAllocator allocator) {
+        this.aggregate = aggregate;
+        this.allocator = allocator;
+        this.states = Plans.mapList(
+                aggregate.calls(),
+                call -> Plans.mapList(
+                        AggregateCalls.getFunction(call).getStateTypes(), type -> allocator.allocateColumn(call.name(), type)));
+    }
+
     static boolean canSplit(Aggregate aggregate) {
         for (AggregateCall call : aggregate.calls()) {
             if (call.isDistinct() || !call.orderBy().isEmpty()) {
@@ -36,71 +47,87 @@ record AggregateSteps(List<Unary> localSteps, Aggregate finalStep) {
         return true;
     }
 
-    static AggregateSteps splitAggregate(Aggregate aggregate, ColumnAllocator allocator) {
-        Aggregate partialStep = createPartialStep(aggregate.input(), aggregate.keys(), aggregate.calls(), allocator);
-        return new AggregateSteps(List.of(partialStep), createFinalStep(aggregate, partialStep));
+    /** Returns the outputs of the last local step. */
+    List<Column> getStateOutputs() {
+        return appendStates(aggregate.keys(), states);
+    }
+
+    Aggregate createPartialStep() {
+        return createPartialStep(aggregate.input(), aggregate.keys(), aggregate.calls(), states);
+    }
+
+    Aggregate createFinalStep() {
+        return createMergingStep(
+                aggregate.input(), states, Plans.mapList(aggregate.calls(), AggregateCall::outputs), AggregateStep.FINAL);
     }
 
     /**
-     * Splits an aggregate of grouping sets so that expand repeats the states of the finest groups, not the rows.
-     * Returns null if the arguments differ between the sets.
+     * Returns the local steps, in execution order, for one source of the rows of grouping sets. If it is an Expand, they
+     * aggregate its input by all keys first, so that it repeats the states of those groups and not the rows.
+     *
+     * @param sourceColumns the output of source for each output of the aggregate's input
      */
-    static @Nullable AggregateSteps splitBelowExpand(Aggregate aggregate, Expand expand, ColumnAllocator allocator) {
-        Map<Column, Column> inputColumns = new HashMap<>();
-        Plans.getCommonValues(expand).forEach((output, value) -> {
-            if (value instanceof Column column) {
-                inputColumns.put(output, column);
-            }
-        });
-        if (!inputColumns.keySet().containsAll(AggregateCalls.getInputColumns(aggregate.calls()))) {
-            return null;
+    List<Unary> createGroupingSetSteps(PlanNode source, List<Column> sourceColumns) {
+        ColumnRenamer renamer = new ColumnRenamer(Plans.zipColumns(aggregate.input().getOutputColumns(), sourceColumns));
+        List<Column> keys = renamer.renameColumns(aggregate.keys());
+        List<AggregateCall> calls = Plans.mapList(aggregate.calls(), renamer::renameAggregateCall);
+        List<Unary> steps = source instanceof Expand expand ? createStepsBelowExpand(expand, keys, calls) : List.of();
+        if (!steps.isEmpty()) {
+            return steps;
         }
+        Aggregate partialStep = createPartialStep(source, keys, calls, states);
+        return List.of(partialStep, new Project(partialStep, getStateOutputs(), List.copyOf(partialStep.getOutputColumns())));
+    }
+
+    /** Returns no steps if the arguments differ between the projections, as those of split DISTINCT calls do. */
+    private List<Unary> createStepsBelowExpand(Expand expand, List<Column> keys, List<AggregateCall> calls) {
+        Map<Column, Expression> commonValues = Plans.getCommonValues(expand);
         List<List<Expression>> keyRows = Plans.mapList(
-                expand.projections(),
-                row -> Plans.mapList(
-                        aggregate.keys(), key -> row.get(expand.outputs().indexOf(key))));
+                expand.projections(), row -> Plans.mapList(keys, key -> row.get(expand.outputs().indexOf(key))));
         Set<Column> finestKeys = new LinkedHashSet<>();
         keyRows.forEach(row -> row.forEach(value -> Expressions.collectColumns(value, finestKeys)));
-        if (finestKeys.isEmpty()) {
-            return null;
+        Set<Column> arguments = AggregateCalls.getInputColumns(calls);
+        if (finestKeys.isEmpty()
+                || !commonValues.keySet().containsAll(arguments)
+                || NodeExpressions.containsExpression(expand, expression -> !Predicates.isTrivial(expression))) {
+            return List.of();
         }
-        List<AggregateCall> calls =
-                Plans.mapList(aggregate.calls(), new ColumnRenamer(inputColumns)::renameAggregateCall);
-        Aggregate partialStep = createPartialStep(expand.input(), List.copyOf(finestKeys), calls, allocator);
-        List<Column> states = new ArrayList<>();
-        partialStep.calls().forEach(call -> states.addAll(call.outputs()));
+        commonValues.keySet().retainAll(arguments);
+        commonValues.putAll(Plans.createPassThrough(finestKeys));
+        Project projection = Plans.createProject(expand.input(), commonValues);
+        List<List<Column>> finestStates = Plans.mapList(states, columns -> Plans.allocateCopies(columns, allocator));
+        Aggregate partialStep = createPartialStep(projection, List.copyOf(finestKeys), calls, finestStates);
         Expand stateExpand = new Expand(
                 partialStep,
-                Plans.concatenate(aggregate.keys(), states),
-                Plans.mapList(keyRows, row -> Plans.concatenate(row, states)));
-        List<AggregateCall> mergeCalls = Plans.mapList(
-                partialStep.calls(), call -> createMergingCall(call, Plans.allocateCopies(call.outputs(), allocator)));
-        Aggregate mergeStep = new Aggregate(stateExpand, aggregate.keys(), mergeCalls, AggregateStep.MERGE);
-        return new AggregateSteps(List.of(partialStep, stateExpand, mergeStep), createFinalStep(aggregate, mergeStep));
+                appendStates(aggregate.keys(), finestStates),
+                Plans.mapList(keyRows, row -> Plans.concatenate(row, appendStates(List.of(), finestStates))));
+        return List.of(projection, partialStep, stateExpand, createMergingStep(stateExpand, finestStates, states, AggregateStep.MERGE));
     }
 
     private static Aggregate createPartialStep(
-            PlanNode input, List<Column> keys, List<AggregateCall> calls, ColumnAllocator allocator) {
-        List<AggregateCall> partialCalls = Plans.mapList(calls, call -> {
-            List<Column> states = Plans.mapList(
-                    AggregateCalls.getFunction(call).getStateTypes(),
-                    type -> allocator.allocateColumn(call.name(), type));
-            return new AggregateCall(call.name(), call.arguments(), call.filter(), false, List.of(), List.of(), states);
-        });
+            PlanNode input, List<Column> keys, List<AggregateCall> calls, List<List<Column>> outputs) {
+        List<AggregateCall> partialCalls = new ArrayList<>();
+        for (AggregateCall call : calls) {
+            partialCalls.add(new AggregateCall(
+                    call.name(), call.arguments(), call.filter(), false, List.of(), List.of(), outputs.get(partialCalls.size())));
+        }
         return new Aggregate(input, keys, partialCalls, AggregateStep.PARTIAL);
     }
 
-    private static Aggregate createFinalStep(Aggregate original, Aggregate previousStep) {
+    private Aggregate createMergingStep(
+            PlanNode input, List<List<Column>> inputStates, List<List<Column>> outputs, AggregateStep step) {
         List<AggregateCall> calls = new ArrayList<>();
-        for (int index = 0; index < original.calls().size(); index++) {
-            calls.add(createMergingCall(
-                    previousStep.calls().get(index), original.calls().get(index).outputs()));
+        for (AggregateCall call : aggregate.calls()) {
+            int index = calls.size();
+            calls.add(new AggregateCall(
+                    call.name(), call.arguments(), null, false, List.of(), inputStates.get(index), outputs.get(index)));
         }
-        return new Aggregate(previousStep, original.keys(), calls, AggregateStep.FINAL);
+        return new Aggregate(input, aggregate.keys(), calls, step);
     }
 
-    private static AggregateCall createMergingCall(AggregateCall previous, List<Column> outputs) {
-        return new AggregateCall(
-                previous.name(), previous.arguments(), null, false, List.of(), previous.outputs(), outputs);
+    private static List<Column> appendStates(List<Column> keys, List<List<Column>> stateLists) {
+        List<Column> columns = new ArrayList<>(keys);
+        stateLists.forEach(columns::addAll);
+        return columns;
     }
 }

@@ -1,5 +1,8 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.optimizer.PlanningState;
+import io.nyala.optimizer.tree.SharedPlans;
+
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -39,10 +42,7 @@ final class FragmentBuilder {
     private final List<ScanFiles> scans = new ArrayList<>();
     private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
-    FragmentBuilder(PlanningContext context, PartitionPruner pruner, CostModel costModel) {
-        this.context = context;
-        this.pruner = pruner;
-        this.costModel = costModel;
+    FragmentBuilder(PlanningState state) { this.context = state.context(); this.pruner = state.pruner(); this.costModel = state.costModel();
     }
 
     PlannedQuery finishPlan(Branch root) {
@@ -68,7 +68,7 @@ final class FragmentBuilder {
         TableScan node = new TableScan(
                 scans.size(), scan.tableId(), scan.tableName(), columns, filter, scan.outputs(), isReplicated);
         scans.add(new ScanFiles(pruned.getTable(), files));
-        return new Branch(node, Placement.SOURCE, 0, costModel.estimateScanNodeCount(files.size()));
+        return new Branch(node, Placement.SOURCE, 0, costModel.estimateScanNodeCount(files.size()), Branch.ANY_GROUP);
     }
 
     /** Brings all rows to the coordinator. */
@@ -82,12 +82,13 @@ final class FragmentBuilder {
                 branch -> branch.placement() == Placement.COORDINATOR
                         ? branch.node()
                         : createSource(branch, Fragment.Output.BROADCAST, List.of()));
-        return Distribution.createUnpartitioned(new Branch(node, Placement.COORDINATOR, estimate.getTotalBytes(), 1));
+        return Distribution.createUnpartitioned(Branch.createOnCoordinator(node));
     }
 
     /** Returns a node that receives all rows on every node of the fragment in which it is used. */
-    PlanNode broadcastRows(Distribution input, Estimate estimate) {
-        return combineSources(input, estimate, branch -> createSource(branch, Fragment.Output.BROADCAST, List.of()));
+    PlanNode broadcastRows(Distribution input, Estimate estimate, int receiverCount) {
+        Distribution senders = costModel.prefersRelay(estimate, input.getNodeCount(), receiverCount) ? gatherRows(input, estimate) : input;
+        return combineSources(senders, estimate, branch -> createSource(branch, Fragment.Output.BROADCAST, List.of()));
     }
 
     Distribution shuffleRows(Distribution input, Estimate estimate, List<Column> hashColumns) {
@@ -95,8 +96,19 @@ final class FragmentBuilder {
                 combineSources(input, estimate, branch -> createSource(branch, Fragment.Output.HASH, hashColumns));
         double byteCount = estimate.getTotalBytes();
         return new Distribution(
-                List.of(new Branch(node, Placement.HASH, byteCount, costModel.estimateReceiverCount(byteCount))),
+                List.of(new Branch(node, Placement.HASH, byteCount, costModel.estimateReceiverCount(byteCount), Branch.ANY_GROUP)),
                 Plans.mapList(hashColumns, Set::of));
+    }
+
+    /** Ends branch in a fragment that keeps its rows, and returns a branch that reads all their columns. */
+    Branch shareRows(Branch branch) {
+        int fragmentId = addFragment(branch, Fragment.Output.LOCAL, List.of());
+        return new Branch(
+                SharedPlans.createScan(fragmentId, branch.node().getOutputColumns()),
+                branch.placement() == Placement.SOURCE ? Placement.COLOCATED : branch.placement(),
+                branch.inputBytes(),
+                branch.nodeCount(),
+                branch.placement() == Placement.COORDINATOR ? Branch.ANY_GROUP : fragments.getLast().hashGroup());
     }
 
     private PlanNode combineSources(Distribution input, Estimate estimate, Function<Branch, PlanNode> sourceFactory) {
@@ -117,12 +129,17 @@ final class FragmentBuilder {
     }
 
     private PlanNode createSource(Branch branch, Fragment.Output output, List<Column> hashColumns) {
+        return new RemoteSource(addFragment(branch, output, hashColumns), branch.node().getOutputColumns());
+    }
+
+    private int addFragment(Branch branch, Fragment.Output output, List<Column> hashColumns) {
         int fragmentId = fragments.size() + 1;
         fragments.add(createFragment(fragmentId, branch, output, hashColumns));
-        return new RemoteSource(fragmentId, branch.node().getOutputColumns());
+        return fragmentId;
     }
 
     private static Fragment createFragment(int id, Branch branch, Fragment.Output output, List<Column> hashColumns) {
-        return new Fragment(id, branch.node(), branch.placement(), output, hashColumns, (long) branch.inputBytes(), id);
+        int hashGroup = branch.nodeGroup() == Branch.ANY_GROUP ? id : branch.nodeGroup();
+return new Fragment(id, branch.node(), branch.placement(), output, hashColumns, (long) branch.inputBytes(), hashGroup);
     }
 }

@@ -1,5 +1,10 @@
 package io.nyala.optimizer.fragment;
 
+import java.util.HashMap;
+import io.nyala.optimizer.PlanningState;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode.SharedScan;
+
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.FunctionRegistry;
@@ -58,25 +63,17 @@ public final class Fragmenter {
 
     private final PlanningContext context;
     private final CardinalityEstimator estimator;
-    private final FragmentBuilder builder;
+    private final SharedPlans sharedPlans;
+private final FragmentBuilder builder;
     private final JoinDistributor joinDistributor;
+private final Map<Integer, Distribution> sharedDistributions = new HashMap<>();
 
-    public Fragmenter(
-            PlanningContext context,
-            PartitionPruner pruner,
-            CardinalityEstimator estimator,
-            CostModel costModel,
-            PlanCost planCost) {
-        this.context = context;
-        this.estimator = estimator;
-        this.builder = new FragmentBuilder(context, pruner, costModel);
-        this.joinDistributor = new JoinDistributor(
-                context,
-                this,
-                builder,
-                estimator,
-                costModel,
-                new ScanReplicator(context, pruner, estimator, planCost, builder));
+    public Fragmenter(PlanningState state) {
+        this.context = state.context();
+        this.estimator = state.estimator();
+        this.sharedPlans = state.sharedPlans();
+        this.builder = new FragmentBuilder(state);
+        this.joinDistributor = new JoinDistributor(state, this, builder);
     }
 
     public PlannedQuery createFragments(PlanNode root) {
@@ -107,6 +104,7 @@ public final class Fragmenter {
             case Unary unary -> distributeUnary(unary);
             case Join join -> joinDistributor.distributeJoin(join);
             case UnionAll union -> distributeUnion(union);
+ case SharedScan scan -> distributeSharedScan(scan);
             case RecursiveUnion _ ->
                 Distribution.createUnpartitioned(Branch.createOnCoordinator(PlanTraversal.rewriteInputs(
                         node, input -> gatherPlan(input).branches().getFirst().node())));
@@ -187,38 +185,64 @@ public final class Fragmenter {
     }
 
     private Distribution distributeAggregate(Aggregate aggregate) {
-        AggregateSteps steps = findStepsBelowExpand(aggregate);
-        Distribution input = distributePlan(
-                steps == null
-                        ? aggregate.input()
-                        : steps.localSteps().getFirst().input());
-        Estimate inputEstimate = estimator.estimateNode(aggregate.input());
-        if (steps == null) {
-            if (input.isGroupedBy(aggregate.keys()) || !AggregateSteps.canSplit(aggregate)) {
-                return groupRows(input, inputEstimate, aggregate.keys()).addOperator(aggregate);
+        if (!AggregateSteps.canSplit(aggregate)) {
+            return groupPlan(aggregate.input(), aggregate.keys()).addOperator(aggregate);
+        }
+        AggregateSteps steps = new AggregateSteps(aggregate, context.columnAllocator());
+        Distribution states = distributeGroupingSets(aggregate.input(), steps);
+        if (states == null) {
+            Distribution input = distributePlan(aggregate.input());
+            if (input.isGroupedBy(aggregate.keys())) {
+                return input.addOperator(aggregate);
             }
-            steps = AggregateSteps.splitAggregate(aggregate, context.columnAllocator());
+            states = input.addOperator(steps.createPartialStep());
         }
-        Distribution states = new Distribution(input.branches(), List.of());
-        for (Unary step : steps.localSteps()) {
-            states = states.addOperator(step);
-        }
+        Estimate input = estimator.estimateNode(aggregate.input());
         Estimate stateEstimate = new Estimate(
-                Math.min(
-                        inputEstimate.rowCount(),
-                        estimator.estimateNode(aggregate).rowCount() * input.getNodeCount()),
-                Estimate.estimateRowBytes(steps.localSteps().getLast().getOutputColumns()),
-                inputEstimate.columns());
-        return groupRows(states, stateEstimate, aggregate.keys()).addOperator(steps.finalStep());
+                Math.min(input.rowCount(), estimator.estimateNode(aggregate).rowCount() * states.getNodeCount()),
+                Estimate.estimateRowBytes(steps.getStateOutputs()),
+                input.columns());
+        return groupRows(states, stateEstimate, aggregate.keys()).addOperator(steps.createFinalStep());
     }
 
-    private @Nullable AggregateSteps findStepsBelowExpand(Aggregate aggregate) {
-        return aggregate.input() instanceof Expand expand
-                        && AggregateSteps.canSplit(aggregate)
-                        && context.isEnabled(OptionalRule.AGGREGATE_BEFORE_EXPAND)
-                        && !NodeExpressions.containsExpression(expand, expression -> !Predicates.isTrivial(expression))
-                ? AggregateSteps.splitBelowExpand(aggregate, expand, context.columnAllocator())
-                : null;
+    /** Returns the partial states if input is an Expand, alone or in a union with the rows of the empty sets. */
+    private @Nullable Distribution distributeGroupingSets(PlanNode input, AggregateSteps steps) {
+        List<PlanNode> sources = input instanceof UnionAll union ? union.inputs() : List.of(input);
+        if (!(sources.getFirst() instanceof Expand)
+                || !context.isEnabled(OptionalRule.AGGREGATE_BEFORE_EXPAND)
+                || PlanProperties.readsWorkTable(input)) {
+            return null;
+        }
+        List<Branch> branches = new ArrayList<>();
+        for (int index = 0; index < sources.size(); index++) {
+            List<Unary> localSteps = steps.createGroupingSetSteps(
+                    sources.get(index), input instanceof UnionAll union ? union.inputColumns().get(index) : input.getOutputColumns());
+            Distribution states = distributePlan(localSteps.getFirst().input());
+            for (Unary step : localSteps) {
+                states = states.addOperator(step);
+            }
+            branches.addAll(states.branches());
+        }
+        return new Distribution(branches, List.of());
+    }
+
+    /** Fragments a shared plan at its first scan. Its rows stay where they are produced. */
+    private Distribution distributeSharedScan(SharedScan scan) {
+        Distribution shared = sharedDistributions.get(scan.sharedId());
+        if (shared == null) {
+            PlanNode plan = sharedPlans.getPlan(scan.sharedId());
+            Distribution rows = distributePlan(plan);
+            if (rows.branches().size() > 1) {
+                rows = groupRows(rows, estimator.estimateNode(plan), plan.getOutputColumns());
+            }
+            shared = new Distribution(List.of(builder.shareRows(rows.branches().getFirst())), rows.partitioning());
+            sharedDistributions.put(scan.sharedId(), shared);
+        }
+        SharedScan allColumns = (SharedScan) shared.branches().getFirst().node();
+        List<Column> sourceColumns = sharedPlans.getSourceColumns(scan);
+        List<Integer> columnIndexes = Plans.mapList(sourceColumns, allColumns.outputs()::indexOf);
+        return shared.addOperator(_ -> new SharedScan(allColumns.sharedId(), scan.outputs(), columnIndexes))
+                .renamePartitioning(scan.outputs(), List.of(List.copyOf(sourceColumns)));
     }
 
     /** Gives each partition few files: a small write runs on one node, and a large one is shuffled by partition key. */
@@ -238,33 +262,37 @@ public final class Fragmenter {
         return hasLargeFiles ? input : groupRows(input, estimate, keys);
     }
 
-    /** Inputs with the same placement share a fragment. */
+    /** Inputs with compatible placements share a fragment. */
     private Distribution distributeUnion(UnionAll union) {
         boolean isLocal = PlanProperties.readsWorkTable(union);
-        Map<Placement, List<Branch>> branchesByPlacement = new LinkedHashMap<>();
-        IdentityHashMap<PlanNode, List<Column>> columnsByNode = new IdentityHashMap<>();
+        List<Branch> merged = new ArrayList<>();
         for (int index = 0; index < union.inputs().size(); index++) {
             PlanNode input = union.inputs().get(index);
             for (Branch branch : (isLocal ? gatherPlan(input) : distributePlan(input)).branches()) {
-                branchesByPlacement
-                        .computeIfAbsent(branch.placement(), _ -> new ArrayList<>())
-                        .add(branch);
-                columnsByNode.put(branch.node(), union.inputColumns().get(index));
+                addToUnion(merged, branch, union.inputColumns().get(index), union.outputs());
             }
         }
-        List<Branch> merged = new ArrayList<>();
-        branchesByPlacement.forEach((placement, branches) -> {
-            List<PlanNode> inputs = Plans.mapList(branches, Branch::node);
-            List<List<Column>> inputColumns = Plans.mapList(inputs, input -> requireNonNull(columnsByNode.get(input)));
-            PlanNode node = inputs.size() == 1
-                    ? new Project(inputs.getFirst(), union.outputs(), List.copyOf(inputColumns.getFirst()))
-                    : new UnionAll(inputs, inputColumns, union.outputs());
-            merged.add(new Branch(
-                    node,
-                    placement,
-                    branches.stream().mapToDouble(Branch::inputBytes).sum(),
-                    branches.stream().mapToInt(Branch::nodeCount).max().orElseThrow()));
-        });
         return new Distribution(merged, List.of());
+    }
+
+    private static void addToUnion(List<Branch> unions, Branch branch, List<Column> columns, List<Column> outputs) {
+        for (int index = 0; index < unions.size(); index++) {
+            Branch existing = unions.get(index);
+            if (existing.canMerge(branch)) {
+                UnionAll union = (UnionAll) existing.node();
+                PlanNode node = new UnionAll(
+                        Plans.concatenate(union.inputs(), List.of(branch.node())),
+                        Plans.concatenate(union.inputColumns(), List.of(columns)),
+                        outputs);
+                unions.set(index, new Branch(
+                        node,
+                        branch.placement(),
+                        existing.inputBytes() + branch.inputBytes(),
+                        Math.max(existing.nodeCount(), branch.nodeCount()),
+                        Math.max(existing.nodeGroup(), branch.nodeGroup())));
+                return;
+            }
+        }
+        unions.add(branch.withNode(new UnionAll(List.of(branch.node()), List.of(columns), outputs)));
     }
 }

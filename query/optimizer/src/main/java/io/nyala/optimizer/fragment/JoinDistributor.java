@@ -1,5 +1,7 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.optimizer.PlanningState;
+
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.OptionalRule;
@@ -32,19 +34,10 @@ final class JoinDistributor {
     private final CostModel costModel;
     private final ScanReplicator replicator;
 
-    JoinDistributor(
-            PlanningContext context,
-            Fragmenter fragmenter,
-            FragmentBuilder builder,
-            CardinalityEstimator estimator,
-            CostModel costModel,
-            ScanReplicator replicator) {
-        this.context = context;
+    JoinDistributor(PlanningState state, Fragmenter fragmenter, FragmentBuilder builder) { this.context = state.context();
         this.fragmenter = fragmenter;
         this.builder = builder;
-        this.estimator = estimator;
-        this.costModel = costModel;
-        this.replicator = replicator;
+        this.estimator = state.estimator(); this.costModel = state.costModel(); this.replicator = new ScanReplicator(state, builder);
     }
 
     Distribution distributeJoin(Join join) {
@@ -70,7 +63,7 @@ final class JoinDistributor {
         }
         if (keys.isEmpty() || (canBroadcast && isBroadcastCheapest(join, left, right, keys))) {
             Branch branch = left.branches().getFirst();
-            PlanNode node = replaceInputs(join, branch.node(), builder.broadcastRows(right, build));
+            PlanNode node = replaceInputs(join, branch.node(), builder.broadcastRows(right, build, branch.nodeCount()));
             return new Distribution(List.of(branch.withNode(node)), left.partitioning());
         }
         return isSmall
@@ -140,7 +133,7 @@ final class JoinDistributor {
                         ? left
                         : builder.shuffleRows(
                                 left, estimator.estimateNode(join.left()), Plans.mapList(hashKeys, JoinKey::left)),
-                rightIndexes != null && rightIndexes.equals(indexes)
+                rightIndexes != null && rightIndexes.equals(indexes) && (leftIndexes == null || left.branches().getFirst().canMerge(right.branches().getFirst()))
                         ? right
                         : builder.shuffleRows(
                                 right, estimator.estimateNode(join.right()), Plans.mapList(hashKeys, JoinKey::right)));
@@ -155,7 +148,7 @@ final class JoinDistributor {
                 replaceInputs(join, leftBranch.node(), rightBranch.node()),
                 leftBranch.placement(),
                 inputBytes,
-                left.isOnCoordinator() ? 1 : costModel.estimateReceiverCount(inputBytes));
+                left.isOnCoordinator() ? 1 : costModel.estimateReceiverCount(inputBytes), Math.max(leftBranch.nodeGroup(), rightBranch.nodeGroup()));
         // The columns of a NULL-extended side no longer tell the node of a row.
         List<Set<Column>> partitioning = switch (join.kind()) {
             case INNER -> {

@@ -1,5 +1,8 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.optimizer.PlanningState;
+import io.nyala.plan.PlanNode.SharedScan;
+
 import io.nyala.function.FunctionRegistry;
 import io.nyala.metadata.TableStatistics;
 import io.nyala.optimizer.OptionalRule;
@@ -28,16 +31,7 @@ final class ScanReplicator {
     private final PlanCost planCost;
     private final FragmentBuilder builder;
 
-    ScanReplicator(
-            PlanningContext context,
-            PartitionPruner pruner,
-            CardinalityEstimator estimator,
-            PlanCost planCost,
-            FragmentBuilder builder) {
-        this.context = context;
-        this.pruner = pruner;
-        this.estimator = estimator;
-        this.planCost = planCost;
+    ScanReplicator(PlanningState state, FragmentBuilder builder) { this.context = state.context(); this.pruner = state.pruner(); this.estimator = state.estimator(); this.planCost = state.planCost();
         this.builder = builder;
     }
 
@@ -67,7 +61,7 @@ final class ScanReplicator {
             return statistics.sizeBytes() > MAX_TABLE_BYTES || statistics.fileCount() > MAX_FILE_COUNT;
         }
         return node instanceof VirtualScan
-                || node instanceof WorkTableScan
+                || node instanceof WorkTableScan || node instanceof SharedScan
                 || NodeExpressions.containsExpression(node, FunctionRegistry::requiresCoordinator);
     }
 }

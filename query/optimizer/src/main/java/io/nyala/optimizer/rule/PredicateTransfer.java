@@ -18,14 +18,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a condition on the output of a single-input node can be applied to its input instead. */
-final class PredicateTransfer {
+public final class PredicateTransfer {
     /** Bounds the growth of a condition through nested projections that use a column several times. */
     private static final int MAX_ADDED_NODE_COUNT = 200;
 
     private final Map<Column, Expression> inputValues;
     private final boolean isBarrier;
 
-    PredicateTransfer(Unary node) {
+    public PredicateTransfer(Unary node) {
         isBarrier = switch (node) {
             case Limit _, TopN _, TableWrite _ -> true;
             case Aggregate aggregate -> aggregate.keys().isEmpty();
@@ -41,8 +41,7 @@ final class PredicateTransfer {
     }
 
     /** Returns the equivalent of conjunct in terms of the input, or null if there is none. */
-    @Nullable
-    Expression transferConjunct(Expression conjunct) {
+    public @Nullable Expression transferConjunct(Expression conjunct) {
         if (isBarrier || !Predicates.usesOnly(conjunct, inputValues.keySet())) {
             return null;
         }

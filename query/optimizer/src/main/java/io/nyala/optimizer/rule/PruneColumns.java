@@ -1,5 +1,8 @@
 package io.nyala.optimizer.rule;
 
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode.SharedScan;
+
 import static io.nyala.optimizer.tree.Plans.filterList;
 
 import io.nyala.function.expression.Expression.Column;
@@ -39,6 +42,31 @@ public final class PruneColumns {
         return pruneNode(root, Plans.getOutputSet(root));
     }
 
+    /** Prunes root, and each shared plan to the columns that any of its scans reads. */
+    public static PlanNode rewritePlans(PlanNode root, SharedPlans sharedPlans) {
+        PlanNode prunedRoot = rewritePlan(root);
+        List<SharedScan> scans = PlanTraversal.findNodes(prunedRoot, SharedScan.class);
+        for (int sharedId : sharedPlans.listReadIds(prunedRoot).reversed()) {
+            Set<Column> required = new HashSet<>();
+            List<SharedScan> readers = filterList(scans, scan -> scan.sharedId() == sharedId);
+            readers.forEach(scan -> required.addAll(sharedPlans.getSourceColumns(scan)));
+            if (!readers.isEmpty()) {
+                sharedPlans.replacePlan(sharedId, pruneNode(sharedPlans.getPlan(sharedId), required));
+                scans.addAll(PlanTraversal.findNodes(sharedPlans.getPlan(sharedId), SharedScan.class));
+            }
+        }
+        return prunedRoot;
+    }
+
+    /** Puts a Project on each input of a RecursiveUnion, which reads by position, so that rules may reorder columns. */
+    public static PlanNode fixRecursionColumns(PlanNode root) {
+        return PlanTraversal.rewriteBottomUp(
+                root,
+                node -> node instanceof RecursiveUnion
+                        ? PlanTraversal.rewriteInputs(node, input -> Plans.selectColumns(input, input.getOutputColumns()))
+                        : node);
+    }
+
     /** Returns a plan that emits exactly those outputs of node that are in required. */
     private static PlanNode pruneNode(PlanNode node, Set<Column> required) {
         PlanNode pruned = pruneOperator(node, required);
@@ -65,6 +93,10 @@ public final class PruneColumns {
                 List<Integer> indexes = findIndexes(values.outputs(), required);
                 yield new Values(selectElements(values.outputs(), indexes), selectFromRows(values.rows(), indexes));
             }
+            case SharedScan scan -> {
+                List<Integer> indexes = findIndexes(scan.outputs(), required);
+                yield new SharedScan(scan.sharedId(), selectElements(scan.outputs(), indexes), selectElements(scan.columnIndexes(), indexes));
+            }
             case Unary unary -> pruneUnary(unary, required);
             case Join join ->
                 isUnused(join, required) ? pruneOperator(join.left(), required) : pruneInputs(join, required);
@@ -77,7 +109,7 @@ public final class PruneColumns {
             case UnionAll union -> pruneUnion(union, required);
             case RecursiveUnion union ->
                 PlanTraversal.rewriteInputs(
-                        union, input -> Plans.selectColumns(rewritePlan(input), input.getOutputColumns()));
+                        union, PruneColumns::rewritePlan);
             case WorkTableScan _, RemoteSource _ -> node;
         };
     }

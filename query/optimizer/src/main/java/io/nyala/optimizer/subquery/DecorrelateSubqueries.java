@@ -1,5 +1,7 @@
 package io.nyala.optimizer.subquery;
 
+import io.nyala.optimizer.tree.SharedPlans;
+
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 import static io.nyala.optimizer.tree.Plans.concatenate;
@@ -54,9 +56,11 @@ import java.util.function.UnaryOperator;
 public final class DecorrelateSubqueries {
     private final PlanningContext context;
     private final ColumnAllocator allocator;
+ private final SharedPlans sharedPlans;
 
-    public DecorrelateSubqueries(PlanningContext context) {
-        this.context = context;
+    public DecorrelateSubqueries(PlanningContext context, SharedPlans sharedPlans) {
+ this.context = context;
+ this.sharedPlans = sharedPlans;
         this.allocator = context.columnAllocator();
     }
 
@@ -172,10 +176,9 @@ public final class DecorrelateSubqueries {
             case Aggregate aggregate
             when aggregate.keys().isEmpty() -> {
                 Join join = hoistOuterOperands(Plans.createJoin(JoinKind.INNER, left, aggregate, List.of()));
-                DomainPushdown pushdown = new DomainPushdown(join.left(), join.right(), context);
-                yield Plans.addFilter(
-                        pushdown.joinScalarAggregate(join.left(), pushdown.getOuterColumns(), (Aggregate) join.right()),
-                        conjuncts);
+                DomainSource domain = createDomainSource(join);
+                DomainPushdown pushdown = new DomainPushdown(domain, join.right(), context);
+                yield Plans.addFilter(pushdown.joinScalarAggregate(domain::getOuter, domain.getColumns(), (Aggregate) join.right()), conjuncts);
             }
             default -> resolveJoin(Plans.createJoin(JoinKind.INNER, left, right, conjuncts));
         };
@@ -185,8 +188,7 @@ public final class DecorrelateSubqueries {
     private PlanNode decorrelateOuter(Join join) {
         Set<Column> leftColumns = Plans.getOutputSet(join.left());
         if (!(join.right() instanceof Project project)
-                || !join.condition().equals(Literal.TRUE)
-                || !isCorrelated(project, join.left())
+                || Predicates.usesAny(join.condition(), Plans.getOutputSet(project)) || !isCorrelated(project, join.left())
                 || project.expressions().stream()
                         .allMatch(value -> value instanceof Column column && !leftColumns.contains(column))) {
             return resolveJoin(join);
@@ -206,31 +208,32 @@ public final class DecorrelateSubqueries {
                                         new Literal(null, value.type()),
                                         value.type())));
         return Plans.createProject(
-                resolveJoin(Plans.createJoin(join.kind(), join.left(), right, List.of())), assignments);
+                resolveJoin(Plans.createJoin(join.kind(), join.left(), right, splitConjuncts(join.condition()))), assignments);
     }
 
     /** Removes the references of join's right input to its left input. */
     private PlanNode resolveJoin(Join dependent) {
         LiftedPredicates lifted =
                 LiftedPredicates.liftPredicates(dependent.right(), Plans.getOutputSet(dependent.left()));
-        if (lifted != null && (lifted.predicates().isEmpty() || canAvoidDomain(dependent))) {
-            return replaceRight(dependent, lifted.node(), lifted.predicates());
+        if (lifted != null && (lifted.predicates().isEmpty() || context.isEnabled(OptionalRule.SIMPLIFY_SUBQUERIES))) { return replaceInputs(dependent, dependent.left(), lifted.node(), lifted.predicates());
         }
         Join join = hoistOuterOperands(dependent);
-        DomainPushdown pushdown = new DomainPushdown(join.left(), join.right(), context);
-        DomainPushdown.Bound bound = pushdown.bindPlan(join.right());
-        return replaceRight(join, bound.node(), bound.matchBindings(pushdown.getOuterColumns()));
+        DomainSource domain = createDomainSource(join);
+        DomainPushdown.Bound bound = new DomainPushdown(domain, join.right(), context).bindPlan(join.right());
+        return replaceInputs(join, domain.getOuter(), bound.node(), bound.matchBindings(domain.getColumns()));
     }
 
-    private boolean canAvoidDomain(Join join) {
-        return context.isEnabled(OptionalRule.SIMPLIFY_SUBQUERIES) || !PlanProperties.isDeterministic(join.left());
+    private DomainSource createDomainSource(Join join) {
+        return new DomainSource(join.left(), join.right(), sharedPlans, allocator);
     }
 
-    private static Join replaceRight(Join join, PlanNode right, List<Expression> conjuncts) {
+    
+
+    private static Join replaceInputs(Join join, PlanNode left, PlanNode right, List<Expression> conjuncts) {
         Expression condition = combineConjuncts(concatenate(conjuncts, splitConjuncts(join.condition())));
-        Join result = new Join(join.kind(), join.left(), right, join.keys(), condition, join.mark());
+        Join result = new Join(join.kind(), left, right, join.keys(), condition, join.mark());
         return join.kind() == JoinKind.SINGLE && PlanProperties.hasAtMostOneMatch(result)
-                ? new Join(JoinKind.LEFT, join.left(), right, join.keys(), condition, null)
+                ? new Join(JoinKind.LEFT, left, right, join.keys(), condition, null)
                 : result;
     }
 

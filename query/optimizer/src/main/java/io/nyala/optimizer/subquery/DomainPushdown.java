@@ -1,5 +1,7 @@
 package io.nyala.optimizer.subquery;
 
+import java.util.function.Supplier;
+
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 import static io.nyala.optimizer.tree.Plans.concatenate;
@@ -56,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  * domain, or from the inner columns that the subquery equates with the outer ones.
  */
 final class DomainPushdown {
-    private final PlanNode outer;
+    private final DomainSource domainSource;
     private final List<Column> outerColumns;
     private final Set<Column> outerColumnSet;
     private final boolean canSubstitute;
@@ -86,10 +88,10 @@ final class DomainPushdown {
         }
     }
 
-    DomainPushdown(PlanNode outer, PlanNode subquery, PlanningContext context) {
-        this.outer = outer;
-        this.outerColumnSet = Correlation.findReferences(subquery, Plans.getOutputSet(outer));
-        this.outerColumns = List.copyOf(outerColumnSet);
+    DomainPushdown(DomainSource domainSource, PlanNode subquery, PlanningContext context) {
+        this.domainSource = domainSource;
+        this.outerColumns = domainSource.getColumns();
+        this.outerColumnSet = new HashSet<>(outerColumns);
         this.context = context;
         this.allocator = context.columnAllocator();
         // Substitution evaluates the subquery for values that no outer row has, which must not raise an error.
@@ -97,9 +99,7 @@ final class DomainPushdown {
                 && !PlanTraversal.containsNode(subquery, node -> canRaiseError(node) && isCorrelated(node));
     }
 
-    List<Column> getOuterColumns() {
-        return outerColumns;
-    }
+    
 
     Bound bindPlan(PlanNode node) {
         LiftedPredicates lifted =
@@ -112,7 +112,7 @@ final class DomainPushdown {
             case Aggregate aggregate
             when aggregate.keys().isEmpty() -> {
                 Bound domain = createDomain();
-                yield domain.withNode(joinScalarAggregate(domain.node, domain.bindings, aggregate));
+                yield domain.withNode(joinScalarAggregate(domain::node, domain.bindings, aggregate));
             }
             case Limit limit -> bindLimit(RowOrder.exposeOrder(limit.input()), limit.offset(), limit.rowCount());
             case TopN topN -> bindLimit(new RowOrder(topN.input(), topN.keys()), 0, topN.rowCount());
@@ -134,11 +134,12 @@ final class DomainPushdown {
     }
 
     /**
-     * Appends the results of an aggregate without keys to each row of left, whose outer values are in leftColumns. A
+     * Appends the results of an aggregate without keys to each row of the left input, whose outer values are in leftColumns. A
      * row without a group gets the results for an empty input, such as a count of 0.
      */
-    PlanNode joinScalarAggregate(PlanNode left, List<Column> leftColumns, Aggregate aggregate) {
+    PlanNode joinScalarAggregate(Supplier<PlanNode> leftSupplier, List<Column> leftColumns, Aggregate aggregate) {
         Bound input = bindPlan(aggregate.input());
+        PlanNode left = leftSupplier.get();
         List<AggregateCall> calls = new ArrayList<>();
         Map<Column, Expression> assignments = Plans.createPassThrough(left.getOutputColumns());
         for (AggregateCall call : aggregate.calls()) {
@@ -170,7 +171,7 @@ final class DomainPushdown {
     }
 
     private Bound createDomain() {
-        PlanNode domain = DomainSource.createDomain(outer, outerColumns, allocator);
+        PlanNode domain = domainSource.createDomain();
         return new Bound(domain, domain.getOutputColumns(), false);
     }
 

@@ -1,84 +1,89 @@
 package io.nyala.optimizer.subquery;
 
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
-import io.nyala.function.FunctionRegistry;
-import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.function.expression.Expressions;
-import io.nyala.optimizer.tree.ColumnRenamer;
-import io.nyala.optimizer.tree.NodeExpressions;
-import io.nyala.optimizer.tree.PlanProperties;
-import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.ColumnAllocator;
-import io.nyala.plan.JoinKind;
-import io.nyala.plan.PlanNode;
+import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Join;
-import io.nyala.plan.PlanNode.Project;
-import io.nyala.plan.PlanNode.Unary;
-import io.nyala.plan.PlanTraversal;
-import java.util.LinkedHashSet;
+import io.nyala.plan.JoinKind;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import io.nyala.common.NyalaException;
+import io.nyala.plan.PlanNode;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.common.SqlState;
+import io.nyala.plan.PlanNode.Unary;
 
 /** Builds the domain of a subquery: the distinct values, or a superset of them, of the outer columns that it uses. */
 final class DomainSource {
-    private DomainSource() {}
+    private final List<Column> columns;
+    private final SharedPlans sharedPlans;
+    private final ColumnAllocator allocator;
+    private PlanNode outer;
 
-    /** Returns a plan with new columns, which emits one column per entry of columns. */
-    static PlanNode createDomain(PlanNode outer, List<Column> columns, ColumnAllocator allocator) {
-        PlanNode source = findSource(outer, columns);
+    DomainSource(PlanNode outer, PlanNode subquery, SharedPlans sharedPlans, ColumnAllocator allocator) {
+        this.outer = outer;
+        this.columns = List.copyOf(Correlation.findReferences(subquery, Plans.getOutputSet(outer)));
+        this.sharedPlans = sharedPlans;
+        this.allocator = allocator;
+    }
+
+    List<Column> getColumns() {
+        return columns;
+    }
+
+    /** Returns the outer query to join with. Call it after the last createDomain, which may replace it. */
+    PlanNode getOuter() {
+        return outer;
+    }
+
+    /** Returns a plan with new columns, which emits one column per outer column. */
+    PlanNode createDomain() {
+        PlanNode source = findSource(outer);
+        if (!PlanProperties.isDeterministic(source)) {
+            source = stabilizeSource(source);
+        }
         ColumnRenamer renamer = ColumnRenamer.createForCopy(source, allocator);
         return Plans.createDistinct(renamer.renamePlan(source), renamer.renameColumns(columns));
     }
 
-    /**
-     * Skips the joins of earlier subqueries, or the plan would double with each one. Also skips operators that could
-     * select other rows when they run a second time.
-     */
-    private static PlanNode findSource(PlanNode node, List<Column> columns) {
-        if (node instanceof Join join
-                && Plans.isLeftDriven(join.kind())
-                && join.kind() != JoinKind.INNER
-                && join.left().getOutputColumns().containsAll(columns)) {
-            return findSource(join.left(), columns);
-        }
-        if (node instanceof Project project
-                && project.input().getOutputColumns().containsAll(columns)) {
-            return findSource(project.input(), columns);
-        }
-        if (PlanProperties.isDeterministic(node)) {
-            return node;
-        }
-        return widenSource(node, columns);
+    /** Skips the joins of earlier subqueries, or the plan would double with each one. */
+    private PlanNode findSource(PlanNode node) {
+        boolean keepsAllRows = node instanceof Project
+                || (node instanceof Join join
+                        && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK));
+        return keepsAllRows && hasColumns(node.getInputs().getFirst()) ? findSource(node.getInputs().getFirst()) : node;
     }
 
-    private static PlanNode widenSource(PlanNode node, List<Column> columns) {
-        if (node instanceof Project project
-                && !NodeExpressions.containsExpression(project, FunctionRegistry::isVolatile)) {
-            Map<Column, Expression> assignments = Plans.getAssignments(project);
-            assignments.keySet().retainAll(columns);
-            Set<Column> usedColumns = new LinkedHashSet<>();
-            assignments.values().forEach(expression -> Expressions.collectColumns(expression, usedColumns));
-            usedColumns.retainAll(Plans.getOutputSet(project.input()));
-            return Plans.createProject(findSource(project.input(), List.copyOf(usedColumns)), assignments);
+    /**
+     * A second execution of source could give other values, so its rows are shared. If it depends on an enclosing query
+     * and so cannot be, the operators that select rows are skipped, which gives a superset.
+     */
+    private PlanNode stabilizeSource(PlanNode source) {
+        if (PlanProperties.isSelfContained(source)) {
+            PlanNode scan = SharedPlans.createScan(sharedPlans.addPlan(source), source.getOutputColumns());
+            outer = PlanTraversal.rewriteBottomUp(outer, node -> node == source ? scan : node);
+            return scan;
         }
-        boolean keepsValues = node instanceof Join join
-                ? join.kind() == JoinKind.INNER
-                : node instanceof Unary && !(node instanceof Expand);
-        for (PlanNode input : node.getInputs()) {
-            if (keepsValues && input.getOutputColumns().containsAll(columns)) {
-                return findSource(input, columns);
-            }
+        boolean keepsValues = source instanceof Join join
+                ? Plans.isLeftDriven(join.kind())
+                : source instanceof Unary && !(source instanceof Expand);
+        if (keepsValues && hasColumns(source.getInputs().getFirst())) {
+            PlanNode input = source.getInputs().getFirst();
+            return PlanProperties.isDeterministic(input) ? input : stabilizeSource(input);
         }
-        if (PlanTraversal.containsNode(
-                node, descendant -> NodeExpressions.containsExpression(descendant, FunctionRegistry::isVolatile))) {
+        if (PlanProperties.isVolatile(source)) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "this subquery refers to outer columns that are computed with a volatile function");
+                    "a nested subquery cannot refer to columns that a correlated subquery computes with a volatile function");
         }
-        return node;
+        return source;
+    }
+
+    private boolean hasColumns(PlanNode node) {
+        return node.getOutputColumns().containsAll(columns);
     }
 }

@@ -1,5 +1,8 @@
 package io.nyala.optimizer.tree;
 
+import io.nyala.function.expression.Expression;
+import io.nyala.plan.PlanNode.SharedScan;
+
 import static io.nyala.optimizer.tree.Plans.mapList;
 
 import io.nyala.function.expression.Expression.Column;
@@ -73,13 +76,17 @@ public final class ColumnRenamer {
         return mapList(columns, this::renameColumn);
     }
 
+    public Expression renameExpression(Expression expression) {
+        return Expressions.replaceColumns(expression, replacements);
+    }
+
     public PlanNode renamePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(root, this::renameNode);
     }
 
     private PlanNode renameNode(PlanNode original) {
         PlanNode node = NodeExpressions.rewriteExpressions(
-                original, expression -> Expressions.replaceColumns(expression, replacements));
+                original, this::renameExpression);
         return switch (node) {
             case Unary unary -> renameUnary(unary);
             case TableScan scan ->
@@ -118,7 +125,8 @@ public final class ColumnRenamer {
                         union.isDistinct(),
                         renameColumns(union.outputs()));
             case WorkTableScan scan -> new WorkTableScan(scan.workTableId(), renameColumns(scan.outputs()));
-            case RemoteSource source -> new RemoteSource(source.fragmentId(), renameColumns(source.outputs()));
+            case SharedScan scan -> new SharedScan(scan.sharedId(), renameColumns(scan.outputs()), scan.columnIndexes());
+ case RemoteSource source -> new RemoteSource(source.fragmentId(), renameColumns(source.outputs()));
         };
     }
 

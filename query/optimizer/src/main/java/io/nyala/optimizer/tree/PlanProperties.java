@@ -105,23 +105,30 @@ public final class PlanProperties {
 
     /** Whether two executions of root give the same multiset of rows. */
     public static boolean isDeterministic(PlanNode root) {
-        return !PlanTraversal.containsNode(
-                root,
-                node -> dependsOnArrivalOrder(node)
-                        || NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile));
+        return !PlanTraversal.containsNode(root, PlanProperties::dependsOnArrivalOrder) && !isVolatile(root);
     }
 
-    public static boolean readsWorkTable(PlanNode node) {
-        if (node instanceof RecursiveUnion union) {
-            return PlanTraversal.containsNode(
-                    union,
-                    descendant -> descendant instanceof WorkTableScan scan
-                            && !PlanTraversal.containsNode(
-                                    union,
-                                    owner -> owner instanceof RecursiveUnion recursion
-                                            && recursion.workTableId() == scan.workTableId()));
-        }
-        return node instanceof WorkTableScan || node.getInputs().stream().anyMatch(PlanProperties::readsWorkTable);
+    public static boolean isVolatile(PlanNode root) {
+        return PlanTraversal.containsNode(root, node -> NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile));
+    }
+
+    /** Whether root refers to no column of an outer query and no work table of an enclosing recursion. */
+    public static boolean isSelfContained(PlanNode root) {
+        Set<Column> usedColumns = new HashSet<>();
+        PlanTraversal.visitNodes(root, node -> NodeExpressions.collectUsedColumns(node, usedColumns));
+        ColumnRenamer.listDefinedColumns(root).forEach(usedColumns::remove);
+        return usedColumns.isEmpty() && !readsWorkTable(root);
+    }
+
+    /** Whether root reads the work table of an enclosing recursion. */
+    public static boolean readsWorkTable(PlanNode root) {
+        Set<Integer> ownIds = new HashSet<>();
+        return PlanTraversal.containsNode(root, node -> {
+            if (node instanceof RecursiveUnion union) {
+                ownIds.add(union.workTableId());
+            }
+            return node instanceof WorkTableScan scan && !ownIds.contains(scan.workTableId());
+        });
     }
 
     private static boolean dependsOnArrivalOrder(PlanNode node) {

@@ -1,0 +1,61 @@
+package io.nyala.optimizer.share;
+
+import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.estimate.Estimate;
+import java.util.List;
+import io.nyala.optimizer.estimate.PlanCost;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.optimizer.PlanningState;
+import java.util.function.Predicate;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.optimizer.rule.PruneColumns;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode.SharedScan;
+
+/** Replaces the scans of a shared plan by copies of it if its rows cost more to keep than to compute again. */
+public final class InlineSharedPlans {
+    /** A copy can receive runtime filters and a shared plan cannot, so sharing must be clearly cheaper. */
+    private static final double MIN_COST_RATIO = 2;
+
+    private final SharedPlans sharedPlans;
+    private final CardinalityEstimator estimator;
+    private final CostModel costModel;
+    private final PlanCost planCost;
+    private final ColumnAllocator allocator;
+    private final Predicate<Integer> isOptional;
+
+    /** @param isOptional whether a sharedId may be inlined without changing the result */
+    public InlineSharedPlans(PlanningState state, Predicate<Integer> isOptional) {
+        this.sharedPlans = state.sharedPlans();
+        this.estimator = state.estimator();
+        this.costModel = state.costModel();
+        this.planCost = state.planCost();
+        this.allocator = state.context().columnAllocator();
+        this.isOptional = isOptional;
+    }
+
+    /** The joins of the shared plans that root reads must already be ordered. */
+    public PlanNode rewritePlan(PlanNode root) {
+        return PlanTraversal.rewriteBottomUp(
+                root, node -> node instanceof SharedScan scan && shouldInline(scan.sharedId()) ? copyPlan(scan) : node);
+    }
+
+    private boolean shouldInline(int sharedId) {
+        PlanNode plan = sharedPlans.getPlan(sharedId);
+        Estimate estimate = estimator.estimateNode(plan);
+        return isOptional.test(sharedId)
+                && (!costModel.canMaterialize(estimate)
+                        || planCost.estimatePlan(plan) < MIN_COST_RATIO * costModel.estimateMaterialization(estimate));
+    }
+
+    private PlanNode copyPlan(SharedScan scan) {
+        PlanNode plan = sharedPlans.getPlan(scan.sharedId());
+        ColumnRenamer renamer = ColumnRenamer.createForCopy(plan, allocator);
+        return PruneColumns.rewritePlan(new Project(
+                renamer.renamePlan(plan), scan.outputs(), List.copyOf(renamer.renameColumns(sharedPlans.getSourceColumns(scan)))));
+    }
+}

@@ -1,0 +1,76 @@
+package io.nyala.optimizer.share;
+
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import java.util.IdentityHashMap;
+import io.nyala.common.NyalaException;
+import io.nyala.plan.PlanNode;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.common.SqlState;
+
+/**
+ * Turns the analyzer's plan into a tree. The analyzer puts one node object, under a Project, at each reference of a CTE.
+ * A volatile one is shared, because it must be evaluated once; any other is copied, so that filters can specialize it.
+ */
+public final class SeparateRepeatedPlans {
+    /** Nested CTEs that each use the previous one twice would otherwise expand exponentially. */
+    private static final int MAX_COPIED_NODE_COUNT = 500;
+
+    private final SharedPlans sharedPlans;
+    private final ColumnAllocator allocator;
+    private final IdentityHashMap<PlanNode, Integer> referenceCounts = new IdentityHashMap<>();
+    private final IdentityHashMap<PlanNode, PlanNode> templates = new IdentityHashMap<>();
+
+    public SeparateRepeatedPlans(SharedPlans sharedPlans, ColumnAllocator allocator) {
+        this.sharedPlans = sharedPlans;
+        this.allocator = allocator;
+    }
+
+    public PlanNode rewritePlan(PlanNode root) {
+        return countReferences(root) ? rewriteNode(root) : root;
+    }
+
+    /** Returns whether any node is repeated. */
+    private boolean countReferences(PlanNode node) {
+        if (referenceCounts.merge(node, 1, Integer::sum) > 1) {
+            return true;
+        }
+        boolean hasRepetition = false;
+        for (PlanNode input : node.getInputs()) {
+            hasRepetition |= countReferences(input);
+        }
+        return hasRepetition;
+    }
+
+    private PlanNode rewriteNode(PlanNode node) {
+        if (!(node instanceof Project project) || referenceCounts.getOrDefault(project.input(), 1) == 1) {
+            return PlanTraversal.rewriteInputs(node, this::rewriteNode);
+        }
+        PlanNode template = templates.get(project.input());
+        if (template == null) {
+            template = createTemplate(rewriteNode(project.input()));
+            templates.put(project.input(), template);
+        }
+        ColumnRenamer renamer = ColumnRenamer.createForCopy(template, allocator);
+        return new Project(
+                renamer.renamePlan(template), project.outputs(), Plans.mapList(project.expressions(), renamer::renameExpression));
+    }
+
+    private PlanNode createTemplate(PlanNode plan) {
+        boolean isVolatile = PlanProperties.isVolatile(plan);
+        if (!isVolatile && PlanTraversal.listNodes(plan).size() <= MAX_COPIED_NODE_COUNT) {
+            return plan;
+        }
+        if (PlanProperties.isSelfContained(plan)) {
+            return SharedPlans.createScan(sharedPlans.addPlan(plan), plan.getOutputColumns());
+        }
+        throw new NyalaException(
+                isVolatile ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.STATEMENT_TOO_COMPLEX,
+                "a WITH query that refers to an outer query cannot be used twice if it is "
+                        + (isVolatile ? "volatile" : "larger than " + MAX_COPIED_NODE_COUNT + " operators"));
+    }
+}

@@ -1,0 +1,110 @@
+package io.nyala.optimizer.share;
+
+import io.nyala.plan.PlanNode.Aggregate;
+import java.util.ArrayList;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import java.util.Comparator;
+import java.util.HashSet;
+import io.nyala.plan.PlanNode.Join;
+import java.util.List;
+import io.nyala.plan.PlanNode;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.optimizer.tree.Plans;
+import java.util.Set;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanNode.Window;
+
+/**
+ * Computes equal subplans once, whether they come from a CTE, a view or repeated text. It runs after predicate pushdown,
+ * so references with different filters stay separate, and before column pruning, so different column sets do not.
+ */
+public final class ShareEqualSubplans {
+    private static final int MAX_SHARED_COUNT = 32;
+
+    private final SharedPlans sharedPlans;
+    private final Set<Integer> addedIds = new HashSet<>();
+
+    /** @param shape a hash of the operators and tables below node */
+    private record Candidate(PlanNode node, int shape, int nodeCount) {}
+
+    public ShareEqualSubplans(SharedPlans sharedPlans) {
+        this.sharedPlans = sharedPlans;
+    }
+
+    public static boolean scansTableTwice(PlanNode root) {
+        Set<Long> tableIds = new HashSet<>();
+        return PlanTraversal.containsNode(root, node -> node instanceof TableScan scan && !tableIds.add(scan.tableId()));
+    }
+
+    /** Whether this rule added the plan, which may then be inlined again. */
+    public boolean isOptional(int sharedId) {
+        return addedIds.contains(sharedId);
+    }
+
+    public PlanNode rewritePlan(PlanNode original) {
+        PlanNode root = original;
+        while (addedIds.size() < MAX_SHARED_COUNT) {
+            List<PlanNode> copies = findLargestCopies(root);
+            if (copies.isEmpty()) {
+                break;
+            }
+            int sharedId = sharedPlans.addPlan(copies.getFirst());
+            addedIds.add(sharedId);
+            root = sharedPlans.rewritePlans(root, plan -> replaceCopies(plan, copies, sharedId));
+        }
+        return root;
+    }
+
+    private List<PlanNode> findLargestCopies(PlanNode root) {
+        List<Candidate> candidates = new ArrayList<>();
+        collectCandidates(root, false, candidates);
+        for (int sharedId : sharedPlans.listReadIds(root)) {
+            collectCandidates(sharedPlans.getPlan(sharedId), true, candidates);
+        }
+        candidates.sort(Comparator.comparingInt(Candidate::nodeCount).reversed());
+        for (Candidate candidate : candidates) {
+            List<PlanNode> copies = new ArrayList<>();
+            for (Candidate other : candidates) {
+                if (other.shape == candidate.shape && (other == candidate || areEqual(candidate.node, other.node))) {
+                    copies.add(other.node);
+                }
+            }
+            if (copies.size() > 1 && !PlanProperties.isVolatile(candidate.node) && PlanProperties.isSelfContained(candidate.node)) {
+                return copies;
+            }
+        }
+        return List.of();
+    }
+
+    /** @param isExcluded true for a part of a join tree, since sharing it would fix the join order */
+    private static Candidate collectCandidates(PlanNode node, boolean isExcluded, List<Candidate> candidates) {
+        int shape = node instanceof TableScan scan ? Long.hashCode(scan.tableId()) : node.getClass().getName().hashCode();
+        int nodeCount = 1;
+        for (PlanNode input : node.getInputs()) {
+            Candidate inputCandidate = collectCandidates(input, node instanceof Join && input instanceof Join, candidates);
+            shape = shape * 31 + inputCandidate.shape;
+            nodeCount += inputCandidate.nodeCount;
+        }
+        Candidate candidate = new Candidate(node, shape, nodeCount);
+        if (!isExcluded && (node instanceof Join || node instanceof Aggregate || node instanceof Window)) {
+            candidates.add(candidate);
+        }
+        return candidate;
+    }
+
+    private static boolean areEqual(PlanNode first, PlanNode second) {
+        List<Column> firstColumns = ColumnRenamer.listDefinedColumns(first);
+        List<Column> secondColumns = ColumnRenamer.listDefinedColumns(second);
+        return Plans.mapList(firstColumns, Column::type).equals(Plans.mapList(secondColumns, Column::type))
+                && new ColumnRenamer(Plans.zipColumns(secondColumns, firstColumns)).renamePlan(second).equals(first);
+    }
+
+    private static PlanNode replaceCopies(PlanNode node, List<PlanNode> copies, int sharedId) {
+        return copies.stream().anyMatch(copy -> copy == node)
+                ? SharedPlans.createScan(sharedId, node.getOutputColumns())
+                : PlanTraversal.rewriteInputs(node, input -> replaceCopies(input, copies, sharedId));
+    }
+}
