@@ -1,0 +1,136 @@
+package io.nyala.optimizer;
+
+import java.util.ArrayList;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.vector.DataType;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.expression.Expression;
+import java.util.HashMap;
+import java.util.List;
+import java.time.LocalDate;
+import java.util.Map;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanPrinter;
+import io.nyala.function.SessionFunctions;
+import java.util.Set;
+import java.time.ZoneOffset;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.nyala.analyzer.AnalysisContext;
+import io.nyala.analyzer.AnalyzedQuery;
+import io.nyala.analyzer.Analyzer;
+import io.nyala.analyzer.Parameters;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.ColumnSketch;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.parser.SqlParser;
+
+/** Plans SQL against tables that have manifests and statistics but no data. Every plan is checked by PlanValidator. */
+final class PlannerFixture {
+    static final LocalDate FIRST_DAY = LocalDate.of(2026, 1, 1);
+    private static final EvaluationContext CONTEXT = new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
+    private static final int PUBLIC_SCHEMA_ID = 2200;
+    private static final int OWNER_ID = 10;
+    private static final MetadataSnapshot SNAPSHOT = createSnapshot();
+
+    private PlannerFixture() {}
+
+    static String explainQuery(String sql, OptionalRule... disabledRules) {
+        return formatPlan(planQuery(sql, 4, Set.of(disabledRules)));
+    }
+
+    static String formatPlan(PlannedQuery query) {
+        return String.join("\n", PlanPrinter.formatPlan(query.plan(), PlanPrinter.Annotations.NONE)) + "\n";
+    }
+
+    static PlannedQuery planQuery(String sql) {
+        return planQuery(sql, 4, Set.of());
+    }
+
+    static PlannedQuery planQuery(String sql, int workerCount, Set<OptionalRule> disabledRules) {
+        ColumnAllocator allocator = new ColumnAllocator();
+        AnalyzedQuery analyzed = analyzeQuery(sql, allocator);
+        PlannedQuery planned = planRoot(analyzed.root(), analyzed.getResultColumns(), allocator, workerCount, disabledRules);
+        assertThat(planned.plan().getRootFragment().root().getOutputColumns()).isEqualTo(analyzed.getResultColumns());
+        return planned;
+    }
+
+    static AnalyzedQuery analyzeQuery(String sql, ColumnAllocator allocator) {
+        String userName = SNAPSHOT.findRole(OWNER_ID).orElseThrow().name();
+        AnalysisContext context =
+                new AnalysisContext(SNAPSHOT, List.of("public"), userName, (_, _) -> null, CONTEXT, Parameters.NONE, allocator);
+        return new Analyzer(context).analyzeQuery(SqlParser.parseQuery(sql));
+    }
+
+    static PlanningContext createContext(ColumnAllocator allocator, int workerCount, Set<OptionalRule> disabledRules) {
+        return new PlanningContext(SNAPSHOT, CONTEXT, allocator, workerCount, 2L << 30, disabledRules);
+    }
+
+    static PlannedQuery planRoot(
+            PlanNode root,
+            List<Expression.Column> resultColumns,
+            ColumnAllocator allocator,
+            int workerCount,
+            Set<OptionalRule> disabledRules) {
+        PlannedQuery planned = QueryPlanner.planQuery(root, resultColumns, createContext(allocator, workerCount, disabledRules));
+        PlanValidator.validatePlan(planned);
+        return planned;
+    }
+
+    private static MetadataSnapshot createSnapshot() {
+        List<Change> changes = new ArrayList<>();
+        addTable(changes, "shipments", 100_000_000, 100, 1, "id:100000000 customer_id:1000000 depot_id:1000 weight:5000 status:5");
+        addTable(changes, "events", 400_000_000, 100, 1, "shipment_id:100000000 depot_id:1000 delay:600 kind:8");
+        addTable(changes, "readings", 1_000_000_000, 500, 200, "sensor_id:50000 temperature:100");
+        addTable(changes, "customers", 1_000_000, 0, 0, "id:1000000 segment:5 region_id:20");
+        addTable(changes, "depots", 1000, 0, 0, "id:1000 region_id:20 capacity:100");
+        addTable(changes, "regions", 20, 0, 0, "id:20 zone:4");
+        return MetadataSnapshot.empty().withUncommitted(changes);
+    }
+
+    /**
+     * Adds a table that is partitioned by day if dayCount is positive, and also by gateway if gatewayCount exceeds 1.
+     *
+     * @param columnList "name:n" for each bigint column, whose values are 1 to n
+     */
+    private static void addTable(
+            List<Change> changes, String name, long rowCount, int dayCount, int gatewayCount, String columnList) {
+        int tableId = MetadataSnapshot.FIRST_OBJECT_ID + changes.size();
+        List<Column> columns = new ArrayList<>();
+        Map<Integer, ColumnSketch> sketches = new HashMap<>();
+        for (String definition : columnList.split(" ", -1)) {
+            String[] parts = definition.split(":", -1);
+            columns.add(new Column(columns.size() + 1, parts[0], DataType.BIGINT, false));
+            sketches.put(columns.size(), new ColumnSketch(rowCount, 0, 1L, Long.parseLong(parts[1]), ByteString.EMPTY));
+        }
+        ColumnMapping mapping = ColumnMapping.of(columns, List.of());
+        List<Column> keys = List.of(
+                        new Column(columns.size() + 1, "day", DataType.DATE, false),
+                        new Column(columns.size() + 2, "gateway", DataType.BIGINT, false))
+                .subList(0, Math.min(gatewayCount, 2));
+        int fileCount = Math.max(1, dayCount * gatewayCount);
+        List<NewFile> files = new ArrayList<>();
+        for (int index = 0; index < fileCount; index++) {
+            long gateway = index % Math.max(1, gatewayCount);
+            long day = FIRST_DAY.toEpochDay() + index / Math.max(1, gatewayCount);
+            long fileRowCount = rowCount / fileCount;
+            files.add(new NewFile(
+                    FileIds.createFileId(tableId, index),
+                    fileRowCount * 20,
+                    fileRowCount,
+                    0,
+                    List.of("worker-1"),
+                    mapping,
+                    List.<Object>of(day, gateway).subList(0, keys.size())));
+        }
+        columns.addAll(keys);
+        changes.add(new Change.CreateTable(tableId, PUBLIC_SCHEMA_ID, name, OWNER_ID, columns, keys.stream().map(Column::id).toList()));
+        changes.add(new Change.AddFiles(tableId, files, new WriteStatistics(sketches)));
+    }
+}
