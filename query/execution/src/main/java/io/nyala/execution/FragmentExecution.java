@@ -1,8 +1,8 @@
 package io.nyala.execution;
 
-import io.nyala.execution.compile.SharedResults;
 import io.nyala.execution.compile.FragmentEnvironment;
 import io.nyala.execution.compile.PipelineCompiler;
+import io.nyala.execution.compile.SharedResults;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.pipeline.InstanceCounts;
@@ -49,9 +49,14 @@ final class FragmentExecution {
     }
 
     void startPipelines(
-            FragmentAssignment assignment, TableAccess tableAccess, QueryMemory memory, SharedResults sharedResults, EvaluationContext context) {
+            FragmentAssignment assignment,
+            TableAccess tableAccess,
+            QueryMemory memory,
+            SharedResults sharedResults,
+            EvaluationContext context) {
         CompletableFuture<Void> outputFuture = PipelineCompiler.scheduleFragment(
-                new FragmentEnvironment(assignment, tableAccess, memory, sharedResults, context, instanceCounts, nodeStatistics),
+                new FragmentEnvironment(
+                        assignment, tableAccess, memory, sharedResults, context, instanceCounts, nodeStatistics),
                 group);
         group.submitAction(outputFuture, group::stopTasks);
         startNanos = System.nanoTime() - queryStartNanos;

@@ -1,15 +1,15 @@
 package io.nyala.execution;
 
-import io.nyala.plan.Fragment;
-import io.nyala.execution.compile.SharedResults;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.execution.compile.SharedResults;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.execution.task.TaskScheduler;
 import io.nyala.function.EvaluationContext;
+import io.nyala.plan.Fragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +44,10 @@ final class QueryExecution implements QueryHandle {
         List<FragmentExecution> executions = new ArrayList<>(assignments.size());
         CompletableFuture<?>[] endFutures = new CompletableFuture<?>[assignments.size()];
         List<CompletableFuture<Void>> senderFutures = new ArrayList<>(assignments.size());
-for (FragmentAssignment assignment : assignments) {
- ExchangeSink sink = assignment.sink();
+        for (FragmentAssignment assignment : assignments) {
+            ExchangeSink sink = assignment.sink();
             boolean isShared = assignment.fragment().output() == Fragment.Output.LOCAL;
-TaskGroup group = new TaskGroup(queue, this::reportError, isShared ? () -> false : sink::isAbandoned);
+            TaskGroup group = new TaskGroup(queue, this::reportError, isShared ? () -> false : sink::isAbandoned);
             if (!isShared) {
                 senderFutures.add(group.getTerminationFuture());
             }
@@ -67,7 +67,9 @@ TaskGroup group = new TaskGroup(queue, this::reportError, isShared ? () -> false
         TaskGroup compilationGroup = new TaskGroup(queue, this::reportError, () -> false);
         compilationGroup.submitAction(TaskGroup.READY, () -> {
             for (int index = 0; index < executions.size(); index++) {
-                executions.get(index).startPipelines(assignments.get(index), tableAccess, memory, sharedResults, context);
+                executions
+                        .get(index)
+                        .startPipelines(assignments.get(index), tableAccess, memory, sharedResults, context);
             }
         });
         if (failure.get() != null) {

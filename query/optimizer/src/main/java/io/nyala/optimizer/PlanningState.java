@@ -2,8 +2,8 @@ package io.nyala.optimizer;
 
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
-import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.estimate.PlanCost;
+import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.SharedPlans;
 
 /** The services and caches that the passes of one statement share. */
@@ -19,6 +19,7 @@ public record PlanningState(
         PartitionPruner pruner = new PartitionPruner(context);
         CardinalityEstimator estimator = new CardinalityEstimator(pruner, sharedPlans);
         CostModel costModel = new CostModel(context);
-        return new PlanningState(context, sharedPlans, pruner, estimator, costModel, new PlanCost(estimator, costModel, pruner));
+        return new PlanningState(
+                context, sharedPlans, pruner, estimator, costModel, new PlanCost(estimator, costModel, pruner));
     }
 }

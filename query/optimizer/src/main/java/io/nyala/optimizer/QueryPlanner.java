@@ -1,39 +1,39 @@
 package io.nyala.optimizer;
 
-import io.nyala.optimizer.rule.AggregateEagerly;
-import io.nyala.optimizer.join.ChooseBuildSides;
-import io.nyala.function.expression.Expression.Column;
-import io.nyala.optimizer.subquery.DecorrelateSubqueries;
-import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.function.EvaluationContext;
-import io.nyala.optimizer.join.ExtractJoinKeys;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.fragment.Fragmenter;
-import java.util.HashSet;
+import io.nyala.optimizer.join.ChooseBuildSides;
+import io.nyala.optimizer.join.ExtractJoinKeys;
+import io.nyala.optimizer.join.ReduceProbeSides;
+import io.nyala.optimizer.join.ReorderJoins;
+import io.nyala.optimizer.rule.AggregateEagerly;
 import io.nyala.optimizer.rule.InferPredicates;
 import io.nyala.optimizer.rule.InheritInputOrder;
-import io.nyala.optimizer.share.InlineSharedPlans;
-import io.nyala.plan.PlanNode.Join;
-import java.util.List;
 import io.nyala.optimizer.rule.MergeProjections;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanTraversal;
-import io.nyala.optimizer.tree.Plans;
-import io.nyala.plan.PlanNode.Project;
 import io.nyala.optimizer.rule.PruneColumns;
 import io.nyala.optimizer.rule.PushLimits;
 import io.nyala.optimizer.rule.PushPredicates;
-import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.rule.RemoveRedundantOperators;
 import io.nyala.optimizer.rule.RemoveUnusedSorts;
-import io.nyala.optimizer.join.ReorderJoins;
-import io.nyala.optimizer.share.SeparateRepeatedPlans;
-import java.util.Set;
-import io.nyala.optimizer.share.ShareEqualSubplans;
-import io.nyala.optimizer.tree.SharedPlans;
-import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.optimizer.rule.SimplifyExpressions;
 import io.nyala.optimizer.rule.SimplifyOuterJoins;
 import io.nyala.optimizer.rule.SplitDistinctAggregates;
+import io.nyala.optimizer.share.InlineSharedPlans;
+import io.nyala.optimizer.share.SeparateRepeatedPlans;
+import io.nyala.optimizer.share.ShareEqualSubplans;
+import io.nyala.optimizer.subquery.DecorrelateSubqueries;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SharedScan;
+import io.nyala.plan.PlanTraversal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Turns the analyzer's plan into fragments. docs/planning.md describes the passes. */
@@ -69,8 +69,9 @@ public final class QueryPlanner {
 
     private PlannedQuery createPlan() {
         applyRule(PruneColumns::fixRecursionColumns);
-applyRule(InheritInputOrder::rewritePlan);
-        boolean maySharePlans = context.isEnabled(OptionalRule.SHARE_SUBPLANS) && ShareEqualSubplans.scansTableTwice(plan);
+        applyRule(InheritInputOrder::rewritePlan);
+        boolean maySharePlans =
+                context.isEnabled(OptionalRule.SHARE_SUBPLANS) && ShareEqualSubplans.scansTableTwice(plan);
         if (!maySharePlans) {
             pruneColumns();
         }

@@ -1,30 +1,31 @@
 package io.nyala.optimizer;
 
-import io.nyala.plan.PlanNode.Aggregate;
-import io.nyala.plan.PlanNode.AggregateStep;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
-import io.nyala.plan.Fragment;
-import io.nyala.function.FunctionRegistry;
-import java.util.HashSet;
-import java.util.List;
 import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.Fragment;
 import io.nyala.plan.Fragment.Placement;
 import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanPrinter;
-import io.nyala.plan.PlanTraversal;
-import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.AggregateStep;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
-import java.util.Set;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanNode.WorkTableScan;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.nyala.plan.PlanPrinter;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Checks the contracts of Fragment and PlanNode on a finished plan. */
 final class PlanValidator {
@@ -36,10 +37,12 @@ final class PlanValidator {
         for (Fragment fragment : fragments) {
             assertThat(fragments.get(fragment.id())).isSameAs(fragment);
             assertThat(fragment.root().getOutputColumns()).containsAll(fragment.hashColumns());
-            assertThat(PlanTraversal.containsNode(fragment.root(), node -> node instanceof TableScan scan && !scan.isReplicated()))
+            assertThat(PlanTraversal.containsNode(
+                            fragment.root(), node -> node instanceof TableScan scan && !scan.isReplicated()))
                     .as("fragment %d has its own files", fragment.id())
                     .isEqualTo(fragment.placement() == Placement.SOURCE);
-            assertThat(PlanCodec.decodeFragment(PlanCodec.encodeFragment(fragment))).isEqualTo(fragment);
+            assertThat(PlanCodec.decodeFragment(PlanCodec.encodeFragment(fragment)))
+                    .isEqualTo(fragment);
             for (PlanNode node : PlanTraversal.listNodes(fragment.root())) {
                 validateColumns(node);
                 validatePlacement(node, fragment, fragments);
@@ -50,7 +53,8 @@ final class PlanValidator {
         }
         assertThat(receivedIds)
                 .containsExactlyInAnyOrderElementsOf(fragments.stream()
-                        .filter(fragment -> fragment.output() == Fragment.Output.HASH || fragment.output() == Fragment.Output.BROADCAST)
+                        .filter(fragment -> fragment.output() == Fragment.Output.HASH
+                                || fragment.output() == Fragment.Output.BROADCAST)
                         .map(Fragment::id)
                         .toList());
         assertThat(query.plan().getRootFragment().placement()).isEqualTo(Placement.COORDINATOR);
@@ -61,7 +65,8 @@ final class PlanValidator {
         node.getInputs().forEach(input -> available.addAll(input.getOutputColumns()));
         Set<Column> used = new HashSet<>();
         switch (node) {
-            case Aggregate aggregate when aggregate.step() == AggregateStep.FINAL || aggregate.step() == AggregateStep.MERGE -> {
+            case Aggregate aggregate
+            when aggregate.step() == AggregateStep.FINAL || aggregate.step() == AggregateStep.MERGE -> {
                 used.addAll(aggregate.keys());
                 aggregate.calls().forEach(call -> used.addAll(call.inputStates()));
             }
@@ -88,17 +93,24 @@ final class PlanValidator {
             Fragment sender = fragments.get(source.fragmentId());
             assertThat(Plans.mapList(source.outputs(), Column::type))
                     .isEqualTo(Plans.mapList(sender.root().getOutputColumns(), Column::type));
-            assertThat(sender.output() == Fragment.Output.BROADCAST || fragment.placement() == Placement.HASH).isTrue();
+            assertThat(sender.output() == Fragment.Output.BROADCAST || fragment.placement() == Placement.HASH)
+                    .isTrue();
         }
         if (node instanceof SharedScan scan) {
             Fragment producer = fragments.get(scan.sharedId());
             assertThat(producer.output()).isEqualTo(Fragment.Output.LOCAL);
-            assertThat(producer.placement() == Placement.COORDINATOR
-                            ? fragment.placement() == Placement.COORDINATOR
-                            : fragment.hashGroup() == producer.hashGroup())
+            assertThat(
+                            producer.placement() == Placement.COORDINATOR
+                                    ? fragment.placement() == Placement.COORDINATOR
+                                    : fragment.hashGroup() == producer.hashGroup())
                     .as("fragment %d runs where fragment %d does", fragment.id(), producer.id())
                     .isTrue();
-            assertThat(Plans.mapList(scan.columnIndexes(), index -> producer.root().getOutputColumns().get(index).type()))
+            assertThat(Plans.mapList(
+                            scan.columnIndexes(),
+                            index -> producer.root()
+                                    .getOutputColumns()
+                                    .get(index)
+                                    .type()))
                     .isEqualTo(Plans.mapList(scan.outputs(), Column::type));
         }
     }

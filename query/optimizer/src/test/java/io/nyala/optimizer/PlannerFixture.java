@@ -1,40 +1,41 @@
 package io.nyala.optimizer;
 
-import java.util.ArrayList;
-import io.nyala.plan.ColumnAllocator;
-import io.nyala.vector.DataType;
-import io.nyala.function.EvaluationContext;
-import io.nyala.function.expression.Expression;
-import java.util.HashMap;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.Map;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanPrinter;
-import io.nyala.function.SessionFunctions;
-import java.util.Set;
-import java.time.ZoneOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.nyala.analyzer.AnalysisContext;
 import io.nyala.analyzer.AnalyzedQuery;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.Parameters;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
+import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.ColumnSketch;
+import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.FileIds;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.state.Operation;
 import io.nyala.parser.SqlParser;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanPrinter;
+import io.nyala.vector.DataType;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Plans SQL against tables that have manifests and statistics but no data. Every plan is checked by PlanValidator. */
 final class PlannerFixture {
     static final LocalDate FIRST_DAY = LocalDate.of(2026, 1, 1);
-    private static final EvaluationContext CONTEXT = new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
+    private static final EvaluationContext CONTEXT =
+            new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
     private static final int PUBLIC_SCHEMA_ID = 2200;
     private static final int OWNER_ID = 10;
     private static final MetadataSnapshot SNAPSHOT = createSnapshot();
@@ -56,15 +57,16 @@ final class PlannerFixture {
     static PlannedQuery planQuery(String sql, int workerCount, Set<OptionalRule> disabledRules) {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery analyzed = analyzeQuery(sql, allocator);
-        PlannedQuery planned = planRoot(analyzed.root(), analyzed.getResultColumns(), allocator, workerCount, disabledRules);
+        PlannedQuery planned =
+                planRoot(analyzed.root(), analyzed.getResultColumns(), allocator, workerCount, disabledRules);
         assertThat(planned.plan().getRootFragment().root().getOutputColumns()).isEqualTo(analyzed.getResultColumns());
         return planned;
     }
 
     static AnalyzedQuery analyzeQuery(String sql, ColumnAllocator allocator) {
         String userName = SNAPSHOT.findRole(OWNER_ID).orElseThrow().name();
-        AnalysisContext context =
-                new AnalysisContext(SNAPSHOT, List.of("public"), userName, (_, _) -> null, CONTEXT, Parameters.NONE, allocator);
+        AnalysisContext context = new AnalysisContext(
+                SNAPSHOT, List.of("public"), userName, (_, _) -> null, CONTEXT, Parameters.NONE, allocator);
         return new Analyzer(context).analyzeQuery(SqlParser.parseQuery(sql));
     }
 
@@ -78,14 +80,21 @@ final class PlannerFixture {
             ColumnAllocator allocator,
             int workerCount,
             Set<OptionalRule> disabledRules) {
-        PlannedQuery planned = QueryPlanner.planQuery(root, resultColumns, createContext(allocator, workerCount, disabledRules));
+        PlannedQuery planned =
+                QueryPlanner.planQuery(root, resultColumns, createContext(allocator, workerCount, disabledRules));
         PlanValidator.validatePlan(planned);
         return planned;
     }
 
     private static MetadataSnapshot createSnapshot() {
         List<Change> changes = new ArrayList<>();
-        addTable(changes, "shipments", 100_000_000, 100, 1, "id:100000000 customer_id:1000000 depot_id:1000 weight:5000 status:5");
+        addTable(
+                changes,
+                "shipments",
+                100_000_000,
+                100,
+                1,
+                "id:100000000 customer_id:1000000 depot_id:1000 weight:5000 status:5");
         addTable(changes, "events", 400_000_000, 100, 1, "shipment_id:100000000 depot_id:1000 delay:600 kind:8");
         addTable(changes, "readings", 1_000_000_000, 500, 200, "sensor_id:50000 temperature:100");
         addTable(changes, "customers", 1_000_000, 0, 0, "id:1000000 segment:5 region_id:20");
@@ -103,11 +112,12 @@ final class PlannerFixture {
             List<Change> changes, String name, long rowCount, int dayCount, int gatewayCount, String columnList) {
         int tableId = MetadataSnapshot.FIRST_OBJECT_ID + changes.size();
         List<Column> columns = new ArrayList<>();
-        Map<Integer, ColumnSketch> sketches = new HashMap<>();
+        Map<Integer, ColumnStatistics> statistics = new HashMap<>();
         for (String definition : columnList.split(" ", -1)) {
             String[] parts = definition.split(":", -1);
             columns.add(new Column(columns.size() + 1, parts[0], DataType.BIGINT, false));
-            sketches.put(columns.size(), new ColumnSketch(rowCount, 0, 1L, Long.parseLong(parts[1]), ByteString.EMPTY));
+            long valueCount = Long.parseLong(parts[1]);
+            statistics.put(columns.size(), new ColumnStatistics(valueCount, 0, 1L, valueCount));
         }
         ColumnMapping mapping = ColumnMapping.of(columns, List.of());
         List<Column> keys = List.of(
@@ -130,7 +140,14 @@ final class PlannerFixture {
                     List.<Object>of(day, gateway).subList(0, keys.size())));
         }
         columns.addAll(keys);
-        changes.add(new Change.CreateTable(tableId, PUBLIC_SCHEMA_ID, name, OWNER_ID, columns, keys.stream().map(Column::id).toList()));
-        changes.add(new Change.AddFiles(tableId, files, new WriteStatistics(sketches)));
+        changes.add(new Change.CreateTable(
+                tableId,
+                PUBLIC_SCHEMA_ID,
+                name,
+                OWNER_ID,
+                columns,
+                keys.stream().map(Column::id).toList()));
+        changes.add(new Change.AddFiles(tableId, files, WriteStatistics.EMPTY));
+        changes.add(new Operation.SetStatistics(tableId, statistics));
     }
 }

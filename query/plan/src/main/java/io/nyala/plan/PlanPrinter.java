@@ -59,11 +59,11 @@ public final class PlanPrinter {
             case COORDINATOR -> "coordinator";
             case SOURCE -> "source nodes";
             case HASH -> "hash nodes";
- case COLOCATED -> "the nodes of fragment " + fragment.hashGroup();
+            case COLOCATED -> "the nodes of fragment " + fragment.hashGroup();
         };
         String output = switch (fragment.output()) {
             case RESULT -> "result";
- case LOCAL -> "shared";
+            case LOCAL -> "shared";
             case BROADCAST -> "broadcast";
             case HASH -> "hash(" + formatExpressions(fragment.hashColumns()) + ")";
         };
@@ -107,8 +107,9 @@ public final class PlanPrinter {
                 (union.isDistinct() ? "Recursive Union" : "Recursive Union All") + formatColumns(union.outputs());
             case PlanNode.WorkTableScan scan -> "Work Table Scan" + formatColumns(scan.outputs());
             case PlanNode.TableWrite write -> "Write [" + String.join(", ", write.columnNames()) + "]";
-            case PlanNode.SharedScan scan -> "Shared Scan of fragment " + scan.sharedId() + formatColumns(scan.outputs());
- case PlanNode.RemoteSource source -> "Receive from fragment " + source.fragmentId();
+            case PlanNode.SharedScan scan ->
+                "Shared Scan of fragment " + scan.sharedId() + formatColumns(scan.outputs());
+            case PlanNode.RemoteSource source -> "Receive from fragment " + source.fragmentId();
         };
     }
 

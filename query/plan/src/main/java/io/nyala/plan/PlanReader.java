@@ -56,7 +56,7 @@ final class PlanReader extends ExpressionReader {
                         readList(input::readString),
                         readColumn());
             case SHARED_SCAN -> new PlanNode.SharedScan(input.readUInt32(), readColumns(), readList(input::readUInt32));
- case REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns());
+            case REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns());
         };
     }
 

@@ -1,7 +1,5 @@
 package io.nyala.plan;
 
-import io.nyala.plan.PlanNode.SharedScan;
-
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Expand;
@@ -11,6 +9,7 @@ import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
+import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.TableWrite;

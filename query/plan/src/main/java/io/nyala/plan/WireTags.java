@@ -21,7 +21,8 @@ final class WireTags {
         RECURSIVE_UNION,
         WORK_TABLE_SCAN,
         TABLE_WRITE,
-        REMOTE_SOURCE, SHARED_SCAN
+        REMOTE_SOURCE,
+        SHARED_SCAN
     }
 
     enum ExpressionTag {

@@ -1,7 +1,5 @@
 package io.nyala.plan;
 
-import io.nyala.plan.PlanNode.SharedScan;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +32,7 @@ import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.TableWrite;
@@ -103,7 +102,7 @@ final class PlanCodecTest {
                 List.of(List.of(ID), List.of(WEIGHT)),
                 List.of(FLAG));
         node = new RecursiveUnion(4, node, new WorkTableScan(4, List.of(ID)), true, List.of(ID));
- node = new Join(JoinKind.FULL, node, new SharedScan(6, List.of(ID), List.of(3)), List.of(), FLAG, null);
+        node = new Join(JoinKind.FULL, node, new SharedScan(6, List.of(ID), List.of(3)), List.of(), FLAG, null);
         Fragment fragment = createFragment(new TableWrite(node, 17, SCAN_COLUMNS, List.of("id", "wéight"), TAGS));
 
         assertThat(PlanCodec.decodeFragment(PlanCodec.encodeFragment(fragment))).isEqualTo(fragment);

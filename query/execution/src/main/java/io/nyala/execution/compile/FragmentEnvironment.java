@@ -13,7 +13,8 @@ import java.util.Map;
 public record FragmentEnvironment(
         FragmentAssignment assignment,
         TableAccess tableAccess,
-        QueryMemory memory, SharedResults sharedResults,
+        QueryMemory memory,
+        SharedResults sharedResults,
         EvaluationContext evaluationContext,
         InstanceCounts instanceCounts,
         Map<PlanNode, NodeStatistics> statistics) {}

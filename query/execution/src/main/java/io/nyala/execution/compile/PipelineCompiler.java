@@ -44,7 +44,10 @@ public final class PipelineCompiler {
         if (fragment.output() == Fragment.Output.LOCAL) {
             RowStore rows = new RowStore(Columns.getTypes(stream.columns()), context);
             return Pipeline.schedulePipelines(stream.pipelines(), rows.createSinkFactory(() -> Pipeline.READY), context)
-                    .thenRun(() -> environment.sharedResults().getRowsFuture(fragment.id()).complete(rows));
+                    .thenRun(() -> environment
+                            .sharedResults()
+                            .getRowsFuture(fragment.id())
+                            .complete(rows));
         }
         return Pipeline.schedulePipelines(
                 stream.pipelines(),
@@ -68,7 +71,7 @@ public final class PipelineCompiler {
             case PlanNode.Values node -> SourceCompiler.compileValues(this, node);
             case PlanNode.RemoteSource node -> SourceCompiler.compileRemoteSource(this, node);
             case PlanNode.SharedScan node -> SourceCompiler.compileSharedScan(this, node);
- case PlanNode.VirtualScan node ->
+            case PlanNode.VirtualScan node ->
                 openStream(new VirtualTableSource(node), createContext(node), node.outputs());
             case PlanNode.Filter node -> StreamingCompiler.compileFilter(this, node, demand);
             case PlanNode.Project node -> StreamingCompiler.compileProject(this, node, demand);

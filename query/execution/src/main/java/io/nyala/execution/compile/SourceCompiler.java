@@ -1,13 +1,13 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.pipeline.NodeStatistics;
-import io.nyala.execution.operator.SelectOperator;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.exchange.ExchangeInput;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.filter.RuntimeFilter;
+import io.nyala.execution.operator.SelectOperator;
 import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.scan.ScanSplit;
@@ -74,8 +74,13 @@ final class SourceCompiler {
 
     static RowStream compileSharedScan(PipelineCompiler compiler, PlanNode.SharedScan node) {
         CompletableFuture<RowStore> rows = compiler.environment.sharedResults().getRowsFuture(node.sharedId());
-        int[] columnIndexes = node.columnIndexes().stream().mapToInt(Integer::intValue).toArray();
-        return compiler.openStreamAfter(rows, () -> rows.resultNow().createSourceFactory(), compiler.createContext(node), node.outputs())
+        int[] columnIndexes =
+                node.columnIndexes().stream().mapToInt(Integer::intValue).toArray();
+        return compiler.openStreamAfter(
+                        rows,
+                        () -> rows.resultNow().createSourceFactory(),
+                        compiler.createContext(node),
+                        node.outputs())
                 .addOperator(() -> new SelectOperator(columnIndexes), new NodeStatistics(), node.outputs());
     }
 

@@ -1,8 +1,5 @@
 package io.nyala.optimizer.estimate;
 
-import io.nyala.optimizer.tree.SharedPlans;
-import io.nyala.plan.PlanNode.SharedScan;
-
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -13,6 +10,7 @@ import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
+import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -26,6 +24,7 @@ import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.TableWrite;
@@ -50,7 +49,7 @@ public final class CardinalityEstimator {
     private static final double DEFAULT_ITERATION_COUNT = 10;
 
     private final PartitionPruner pruner;
- private final SharedPlans sharedPlans;
+    private final SharedPlans sharedPlans;
     private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
 
     public CardinalityEstimator(PartitionPruner pruner, SharedPlans sharedPlans) {
@@ -84,7 +83,8 @@ public final class CardinalityEstimator {
             case SharedScan scan -> {
                 Estimate shared = estimateNode(sharedPlans.getPlan(scan.sharedId()));
                 Plans.zipColumns(scan.outputs(), sharedPlans.getSourceColumns(scan))
-                        .forEach((output, source) -> columns.putEstimate(output, shared.columns().estimateExpression(source)));
+                        .forEach((output, source) ->
+                                columns.putEstimate(output, shared.columns().estimateExpression(source)));
                 yield shared.rowCount();
             }
             case VirtualScan scan -> addUnknown(node, scan.table().estimateRowCount(), columns);

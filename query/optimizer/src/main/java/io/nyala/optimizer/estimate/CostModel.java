@@ -50,7 +50,9 @@ public final class CostModel {
             return estimateBroadcast(probe, build) + (canBroadcast ? pairCost : pairCost * estimateNodeCount(probe));
         }
         return probe.rowCount() * PROBE_ROW_NANOS
-                + (canBroadcast && prefersBroadcast(probe, build) ? estimateBroadcast(probe, build) : estimatePartitioning(probe, build));
+                + (canBroadcast && prefersBroadcast(probe, build)
+                        ? estimateBroadcast(probe, build)
+                        : estimatePartitioning(probe, build));
     }
 
     public boolean prefersBroadcast(Estimate probe, Estimate build) {
@@ -82,7 +84,9 @@ public final class CostModel {
 
     private double estimateRelay(Estimate rows, int senderCount, int receiverCount) {
         // The coordinator alone sends every copy, which adds latency in proportion to all of them.
-        return (senderCount + receiverCount) * STREAM_NANOS + estimateStage(receiverCount) + receiverCount * estimateTransfer(rows);
+        return (senderCount + receiverCount) * STREAM_NANOS
+                + estimateStage(receiverCount)
+                + receiverCount * estimateTransfer(rows);
     }
 
     private double estimateBroadcast(Estimate probe, Estimate build) {
@@ -125,7 +129,9 @@ public final class CostModel {
     /** Returns the cost of sending build to receiverCount nodes, each of which builds a hash table of it. */
     public double estimateBroadcast(Estimate build, int senderCount, int receiverCount) {
         return receiverCount * (estimateTransfer(build) + estimateBuild(build))
-   + Math.min((double) senderCount * receiverCount * STREAM_NANOS, estimateRelay(build, senderCount, receiverCount));
+                + Math.min(
+                        (double) senderCount * receiverCount * STREAM_NANOS,
+                        estimateRelay(build, senderCount, receiverCount));
     }
 
     public double estimateShuffle(Estimate input, int senderCount, int receiverCount) {

@@ -1,26 +1,26 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.plan.PlanNode.Aggregate;
-import io.nyala.plan.AggregateCall;
-import io.nyala.optimizer.tree.AggregateCalls;
-import io.nyala.plan.PlanNode.AggregateStep;
-import java.util.ArrayList;
-import io.nyala.function.expression.Expression.Column;
-import io.nyala.plan.ColumnAllocator;
-import io.nyala.optimizer.tree.ColumnRenamer;
-import io.nyala.plan.PlanNode.Expand;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.AggregateCalls;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.Unary;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.nyala.optimizer.tree.NodeExpressions;
-import io.nyala.plan.PlanNode;
-import io.nyala.optimizer.tree.Plans;
-import io.nyala.optimizer.tree.Predicates;
-import io.nyala.plan.PlanNode.Project;
 import java.util.Set;
-import io.nyala.plan.PlanNode.Unary;
 
 /** Splits an aggregate into steps that run where the rows are, and a final step that merges their states. */
 final class AggregateSteps {
@@ -35,7 +35,8 @@ final class AggregateSteps {
         this.states = Plans.mapList(
                 aggregate.calls(),
                 call -> Plans.mapList(
-                        AggregateCalls.getFunction(call).getStateTypes(), type -> allocator.allocateColumn(call.name(), type)));
+                        AggregateCalls.getFunction(call).getStateTypes(),
+                        type -> allocator.allocateColumn(call.name(), type)));
     }
 
     static boolean canSplit(Aggregate aggregate) {
@@ -58,7 +59,10 @@ final class AggregateSteps {
 
     Aggregate createFinalStep() {
         return createMergingStep(
-                aggregate.input(), states, Plans.mapList(aggregate.calls(), AggregateCall::outputs), AggregateStep.FINAL);
+                aggregate.input(),
+                states,
+                Plans.mapList(aggregate.calls(), AggregateCall::outputs),
+                AggregateStep.FINAL);
     }
 
     /**
@@ -68,7 +72,8 @@ final class AggregateSteps {
      * @param sourceColumns the output of source for each output of the aggregate's input
      */
     List<Unary> createGroupingSetSteps(PlanNode source, List<Column> sourceColumns) {
-        ColumnRenamer renamer = new ColumnRenamer(Plans.zipColumns(aggregate.input().getOutputColumns(), sourceColumns));
+        ColumnRenamer renamer =
+                new ColumnRenamer(Plans.zipColumns(aggregate.input().getOutputColumns(), sourceColumns));
         List<Column> keys = renamer.renameColumns(aggregate.keys());
         List<AggregateCall> calls = Plans.mapList(aggregate.calls(), renamer::renameAggregateCall);
         List<Unary> steps = source instanceof Expand expand ? createStepsBelowExpand(expand, keys, calls) : List.of();
@@ -76,14 +81,16 @@ final class AggregateSteps {
             return steps;
         }
         Aggregate partialStep = createPartialStep(source, keys, calls, states);
-        return List.of(partialStep, new Project(partialStep, getStateOutputs(), List.copyOf(partialStep.getOutputColumns())));
+        return List.of(
+                partialStep, new Project(partialStep, getStateOutputs(), List.copyOf(partialStep.getOutputColumns())));
     }
 
     /** Returns no steps if the arguments differ between the projections, as those of split DISTINCT calls do. */
     private List<Unary> createStepsBelowExpand(Expand expand, List<Column> keys, List<AggregateCall> calls) {
         Map<Column, Expression> commonValues = Plans.getCommonValues(expand);
         List<List<Expression>> keyRows = Plans.mapList(
-                expand.projections(), row -> Plans.mapList(keys, key -> row.get(expand.outputs().indexOf(key))));
+                expand.projections(),
+                row -> Plans.mapList(keys, key -> row.get(expand.outputs().indexOf(key))));
         Set<Column> finestKeys = new LinkedHashSet<>();
         keyRows.forEach(row -> row.forEach(value -> Expressions.collectColumns(value, finestKeys)));
         Set<Column> arguments = AggregateCalls.getInputColumns(calls);
@@ -101,7 +108,11 @@ final class AggregateSteps {
                 partialStep,
                 appendStates(aggregate.keys(), finestStates),
                 Plans.mapList(keyRows, row -> Plans.concatenate(row, appendStates(List.of(), finestStates))));
-        return List.of(projection, partialStep, stateExpand, createMergingStep(stateExpand, finestStates, states, AggregateStep.MERGE));
+        return List.of(
+                projection,
+                partialStep,
+                stateExpand,
+                createMergingStep(stateExpand, finestStates, states, AggregateStep.MERGE));
     }
 
     private static Aggregate createPartialStep(
@@ -109,7 +120,13 @@ final class AggregateSteps {
         List<AggregateCall> partialCalls = new ArrayList<>();
         for (AggregateCall call : calls) {
             partialCalls.add(new AggregateCall(
-                    call.name(), call.arguments(), call.filter(), false, List.of(), List.of(), outputs.get(partialCalls.size())));
+                    call.name(),
+                    call.arguments(),
+                    call.filter(),
+                    false,
+                    List.of(),
+                    List.of(),
+                    outputs.get(partialCalls.size())));
         }
         return new Aggregate(input, keys, partialCalls, AggregateStep.PARTIAL);
     }

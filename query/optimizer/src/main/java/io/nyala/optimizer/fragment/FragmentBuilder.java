@@ -1,8 +1,5 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.optimizer.PlanningState;
-import io.nyala.optimizer.tree.SharedPlans;
-
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -12,12 +9,14 @@ import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.DataFile;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.Fragment.Placement;
@@ -42,7 +41,10 @@ final class FragmentBuilder {
     private final List<ScanFiles> scans = new ArrayList<>();
     private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
-    FragmentBuilder(PlanningState state) { this.context = state.context(); this.pruner = state.pruner(); this.costModel = state.costModel();
+    FragmentBuilder(PlanningState state) {
+        this.context = state.context();
+        this.pruner = state.pruner();
+        this.costModel = state.costModel();
     }
 
     PlannedQuery finishPlan(Branch root) {
@@ -87,7 +89,9 @@ final class FragmentBuilder {
 
     /** Returns a node that receives all rows on every node of the fragment in which it is used. */
     PlanNode broadcastRows(Distribution input, Estimate estimate, int receiverCount) {
-        Distribution senders = costModel.prefersRelay(estimate, input.getNodeCount(), receiverCount) ? gatherRows(input, estimate) : input;
+        Distribution senders = costModel.prefersRelay(estimate, input.getNodeCount(), receiverCount)
+                ? gatherRows(input, estimate)
+                : input;
         return combineSources(senders, estimate, branch -> createSource(branch, Fragment.Output.BROADCAST, List.of()));
     }
 
@@ -96,7 +100,8 @@ final class FragmentBuilder {
                 combineSources(input, estimate, branch -> createSource(branch, Fragment.Output.HASH, hashColumns));
         double byteCount = estimate.getTotalBytes();
         return new Distribution(
-                List.of(new Branch(node, Placement.HASH, byteCount, costModel.estimateReceiverCount(byteCount), Branch.ANY_GROUP)),
+                List.of(new Branch(
+                        node, Placement.HASH, byteCount, costModel.estimateReceiverCount(byteCount), Branch.ANY_GROUP)),
                 Plans.mapList(hashColumns, Set::of));
     }
 
@@ -108,7 +113,9 @@ final class FragmentBuilder {
                 branch.placement() == Placement.SOURCE ? Placement.COLOCATED : branch.placement(),
                 branch.inputBytes(),
                 branch.nodeCount(),
-                branch.placement() == Placement.COORDINATOR ? Branch.ANY_GROUP : fragments.getLast().hashGroup());
+                branch.placement() == Placement.COORDINATOR
+                        ? Branch.ANY_GROUP
+                        : fragments.getLast().hashGroup());
     }
 
     private PlanNode combineSources(Distribution input, Estimate estimate, Function<Branch, PlanNode> sourceFactory) {
@@ -129,7 +136,8 @@ final class FragmentBuilder {
     }
 
     private PlanNode createSource(Branch branch, Fragment.Output output, List<Column> hashColumns) {
-        return new RemoteSource(addFragment(branch, output, hashColumns), branch.node().getOutputColumns());
+        return new RemoteSource(
+                addFragment(branch, output, hashColumns), branch.node().getOutputColumns());
     }
 
     private int addFragment(Branch branch, Fragment.Output output, List<Column> hashColumns) {
@@ -140,6 +148,7 @@ final class FragmentBuilder {
 
     private static Fragment createFragment(int id, Branch branch, Fragment.Output output, List<Column> hashColumns) {
         int hashGroup = branch.nodeGroup() == Branch.ANY_GROUP ? id : branch.nodeGroup();
-return new Fragment(id, branch.node(), branch.placement(), output, hashColumns, (long) branch.inputBytes(), hashGroup);
+        return new Fragment(
+                id, branch.node(), branch.placement(), output, hashColumns, (long) branch.inputBytes(), hashGroup);
     }
 }

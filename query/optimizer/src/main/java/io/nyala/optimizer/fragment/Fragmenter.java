@@ -1,27 +1,17 @@
 package io.nyala.optimizer.fragment;
 
-import java.util.HashMap;
-import io.nyala.optimizer.PlanningState;
-import io.nyala.optimizer.tree.SharedPlans;
-import io.nyala.plan.PlanNode.SharedScan;
-
-import static java.util.Objects.requireNonNull;
-
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
-import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
-import io.nyala.optimizer.estimate.PlanCost;
-import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
-import io.nyala.optimizer.tree.Predicates;
-import io.nyala.plan.Fragment.Placement;
+import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.DependentJoin;
@@ -33,6 +23,7 @@ import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.TableWrite;
@@ -47,8 +38,7 @@ import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -64,9 +54,9 @@ public final class Fragmenter {
     private final PlanningContext context;
     private final CardinalityEstimator estimator;
     private final SharedPlans sharedPlans;
-private final FragmentBuilder builder;
+    private final FragmentBuilder builder;
     private final JoinDistributor joinDistributor;
-private final Map<Integer, Distribution> sharedDistributions = new HashMap<>();
+    private final Map<Integer, Distribution> sharedDistributions = new HashMap<>();
 
     public Fragmenter(PlanningState state) {
         this.context = state.context();
@@ -104,7 +94,7 @@ private final Map<Integer, Distribution> sharedDistributions = new HashMap<>();
             case Unary unary -> distributeUnary(unary);
             case Join join -> joinDistributor.distributeJoin(join);
             case UnionAll union -> distributeUnion(union);
- case SharedScan scan -> distributeSharedScan(scan);
+            case SharedScan scan -> distributeSharedScan(scan);
             case RecursiveUnion _ ->
                 Distribution.createUnpartitioned(Branch.createOnCoordinator(PlanTraversal.rewriteInputs(
                         node, input -> gatherPlan(input).branches().getFirst().node())));
@@ -216,7 +206,8 @@ private final Map<Integer, Distribution> sharedDistributions = new HashMap<>();
         List<Branch> branches = new ArrayList<>();
         for (int index = 0; index < sources.size(); index++) {
             List<Unary> localSteps = steps.createGroupingSetSteps(
-                    sources.get(index), input instanceof UnionAll union ? union.inputColumns().get(index) : input.getOutputColumns());
+                    sources.get(index),
+                    input instanceof UnionAll union ? union.inputColumns().get(index) : input.getOutputColumns());
             Distribution states = distributePlan(localSteps.getFirst().input());
             for (Unary step : localSteps) {
                 states = states.addOperator(step);
@@ -284,12 +275,14 @@ private final Map<Integer, Distribution> sharedDistributions = new HashMap<>();
                         Plans.concatenate(union.inputs(), List.of(branch.node())),
                         Plans.concatenate(union.inputColumns(), List.of(columns)),
                         outputs);
-                unions.set(index, new Branch(
-                        node,
-                        branch.placement(),
-                        existing.inputBytes() + branch.inputBytes(),
-                        Math.max(existing.nodeCount(), branch.nodeCount()),
-                        Math.max(existing.nodeGroup(), branch.nodeGroup())));
+                unions.set(
+                        index,
+                        new Branch(
+                                node,
+                                branch.placement(),
+                                existing.inputBytes() + branch.inputBytes(),
+                                Math.max(existing.nodeCount(), branch.nodeCount()),
+                                Math.max(existing.nodeGroup(), branch.nodeGroup())));
                 return;
             }
         }

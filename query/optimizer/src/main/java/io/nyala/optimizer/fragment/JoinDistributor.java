@@ -1,11 +1,10 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.optimizer.PlanningState;
-
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
@@ -34,10 +33,13 @@ final class JoinDistributor {
     private final CostModel costModel;
     private final ScanReplicator replicator;
 
-    JoinDistributor(PlanningState state, Fragmenter fragmenter, FragmentBuilder builder) { this.context = state.context();
+    JoinDistributor(PlanningState state, Fragmenter fragmenter, FragmentBuilder builder) {
+        this.context = state.context();
         this.fragmenter = fragmenter;
         this.builder = builder;
-        this.estimator = state.estimator(); this.costModel = state.costModel(); this.replicator = new ScanReplicator(state, builder);
+        this.estimator = state.estimator();
+        this.costModel = state.costModel();
+        this.replicator = new ScanReplicator(state, builder);
     }
 
     Distribution distributeJoin(Join join) {
@@ -133,7 +135,12 @@ final class JoinDistributor {
                         ? left
                         : builder.shuffleRows(
                                 left, estimator.estimateNode(join.left()), Plans.mapList(hashKeys, JoinKey::left)),
-                rightIndexes != null && rightIndexes.equals(indexes) && (leftIndexes == null || left.branches().getFirst().canMerge(right.branches().getFirst()))
+                rightIndexes != null
+                                && rightIndexes.equals(indexes)
+                                && (leftIndexes == null
+                                        || left.branches()
+                                                .getFirst()
+                                                .canMerge(right.branches().getFirst()))
                         ? right
                         : builder.shuffleRows(
                                 right, estimator.estimateNode(join.right()), Plans.mapList(hashKeys, JoinKey::right)));
@@ -148,7 +155,8 @@ final class JoinDistributor {
                 replaceInputs(join, leftBranch.node(), rightBranch.node()),
                 leftBranch.placement(),
                 inputBytes,
-                left.isOnCoordinator() ? 1 : costModel.estimateReceiverCount(inputBytes), Math.max(leftBranch.nodeGroup(), rightBranch.nodeGroup()));
+                left.isOnCoordinator() ? 1 : costModel.estimateReceiverCount(inputBytes),
+                Math.max(leftBranch.nodeGroup(), rightBranch.nodeGroup()));
         // The columns of a NULL-extended side no longer tell the node of a row.
         List<Set<Column>> partitioning = switch (join.kind()) {
             case INNER -> {

@@ -1,18 +1,17 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.optimizer.PlanningState;
-import io.nyala.plan.PlanNode.SharedScan;
-
 import io.nyala.function.FunctionRegistry;
 import io.nyala.metadata.TableStatistics;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.PlanCost;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.VirtualScan;
 import io.nyala.plan.PlanNode.WorkTableScan;
@@ -31,7 +30,11 @@ final class ScanReplicator {
     private final PlanCost planCost;
     private final FragmentBuilder builder;
 
-    ScanReplicator(PlanningState state, FragmentBuilder builder) { this.context = state.context(); this.pruner = state.pruner(); this.estimator = state.estimator(); this.planCost = state.planCost();
+    ScanReplicator(PlanningState state, FragmentBuilder builder) {
+        this.context = state.context();
+        this.pruner = state.pruner();
+        this.estimator = state.estimator();
+        this.planCost = state.planCost();
         this.builder = builder;
     }
 
@@ -61,7 +64,8 @@ final class ScanReplicator {
             return statistics.sizeBytes() > MAX_TABLE_BYTES || statistics.fileCount() > MAX_FILE_COUNT;
         }
         return node instanceof VirtualScan
-                || node instanceof WorkTableScan || node instanceof SharedScan
+                || node instanceof WorkTableScan
+                || node instanceof SharedScan
                 || NodeExpressions.containsExpression(node, FunctionRegistry::requiresCoordinator);
     }
 }

@@ -1,33 +1,33 @@
 package io.nyala.optimizer.join;
 
-import io.nyala.plan.PlanNode.Aggregate;
-import java.util.ArrayList;
-import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.plan.ColumnAllocator;
-import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.optimizer.PlanningState;
+import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
-import java.util.Iterator;
-import io.nyala.plan.PlanNode.Join;
-import io.nyala.plan.JoinKey;
-import io.nyala.plan.JoinKind;
-import java.util.List;
-import io.nyala.function.expression.Expression.Literal;
-import io.nyala.plan.JoinKey.NullMatching;
-import io.nyala.plan.PlanNode;
-import io.nyala.optimizer.tree.PlanProperties;
-import io.nyala.plan.PlanTraversal;
-import io.nyala.optimizer.PlanningState;
-import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.rule.PredicateTransfer;
-import io.nyala.plan.PlanNode.Project;
 import io.nyala.optimizer.rule.PruneColumns;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.JoinKey;
+import io.nyala.plan.JoinKey.NullMatching;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 
 /**
  * Carries the keys of a selective build side across exchanges. The executor's runtime filters stay within a fragment, so
@@ -82,7 +82,8 @@ public final class ReduceProbeSides {
     private boolean isShuffled(Join join) {
         return !Plans.isLeftDriven(join.kind())
                 || (!join.keys().isEmpty()
-                        && !costModel.prefersBroadcast(estimator.estimateNode(join.left()), estimator.estimateNode(join.right())));
+                        && !costModel.prefersBroadcast(
+                                estimator.estimateNode(join.left()), estimator.estimateNode(join.right())));
     }
 
     /** The reductions by one build side. */
@@ -93,7 +94,8 @@ public final class ReduceProbeSides {
 
         Reduction(PlanNode build) {
             this.build = build;
-            this.isRecomputed = state.planCost().estimatePlan(build) <= costModel.estimateMaterialization(estimator.estimateNode(build))
+            this.isRecomputed = state.planCost().estimatePlan(build)
+                            <= costModel.estimateMaterialization(estimator.estimateNode(build))
                     && PlanProperties.isDeterministic(build);
         }
 
@@ -113,7 +115,11 @@ public final class ReduceProbeSides {
                 when new PredicateTransfer(unary).transferConjunct(column) instanceof Column inputColumn ->
                     PlanTraversal.replaceInput(
                             unary,
-                            reduceInput(unary.input(), inputColumn, buildKey, unary instanceof Aggregate || unary instanceof Window));
+                            reduceInput(
+                                    unary.input(),
+                                    inputColumn,
+                                    buildKey,
+                                    unary instanceof Aggregate || unary instanceof Window));
                 case Join join -> {
                     PlanNode left = reduceJoinInput(join, join.left(), column, buildKey);
                     PlanNode right = reduceJoinInput(join, join.right(), column, buildKey);
@@ -123,7 +129,8 @@ public final class ReduceProbeSides {
                     int columnIndex = union.outputs().indexOf(column);
                     Iterator<List<Column>> inputColumns = union.inputColumns().iterator();
                     yield PlanTraversal.rewriteInputs(
-                            union, input -> reduceInput(input, inputColumns.next().get(columnIndex), buildKey, false));
+                            union,
+                            input -> reduceInput(input, inputColumns.next().get(columnIndex), buildKey, false));
                 }
                 default -> node;
             };
@@ -133,7 +140,8 @@ public final class ReduceProbeSides {
         private PlanNode reduceJoinInput(Join join, PlanNode input, Column column, Column buildKey) {
             List<Column> equivalents = new ArrayList<>(List.of(column));
             for (JoinKey key : join.keys()) {
-                if (key.nullMatching() == NullMatching.NEVER && (key.left().equals(column) || key.right().equals(column))) {
+                if (key.nullMatching() == NullMatching.NEVER
+                        && (key.left().equals(column) || key.right().equals(column))) {
                     equivalents.addAll(List.of(key.left(), key.right()));
                 }
             }
@@ -166,11 +174,18 @@ public final class ReduceProbeSides {
             if (sharedId < 0) {
                 sharedId = state.sharedPlans().addPlan(build);
             }
-            return new SharedScan(sharedId, List.of(key), List.of(build.getOutputColumns().indexOf(buildKey)));
+            return new SharedScan(
+                    sharedId, List.of(key), List.of(build.getOutputColumns().indexOf(buildKey)));
         }
     }
 
     private static Join createSemiJoin(PlanNode left, Column leftKey, PlanNode right, Column rightKey) {
-        return new Join(JoinKind.SEMI, left, right, List.of(new JoinKey(leftKey, rightKey, NullMatching.NEVER)), Literal.TRUE, null);
+        return new Join(
+                JoinKind.SEMI,
+                left,
+                right,
+                List.of(new JoinKey(leftKey, rightKey, NullMatching.NEVER)),
+                Literal.TRUE,
+                null);
     }
 }

@@ -1,14 +1,12 @@
 package io.nyala.optimizer.rule;
 
-import io.nyala.optimizer.tree.SharedPlans;
-import io.nyala.plan.PlanNode.SharedScan;
-
 import static io.nyala.optimizer.tree.Plans.filterList;
 
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -18,6 +16,7 @@ import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
+import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
@@ -63,7 +62,8 @@ public final class PruneColumns {
         return PlanTraversal.rewriteBottomUp(
                 root,
                 node -> node instanceof RecursiveUnion
-                        ? PlanTraversal.rewriteInputs(node, input -> Plans.selectColumns(input, input.getOutputColumns()))
+                        ? PlanTraversal.rewriteInputs(
+                                node, input -> Plans.selectColumns(input, input.getOutputColumns()))
                         : node);
     }
 
@@ -95,7 +95,10 @@ public final class PruneColumns {
             }
             case SharedScan scan -> {
                 List<Integer> indexes = findIndexes(scan.outputs(), required);
-                yield new SharedScan(scan.sharedId(), selectElements(scan.outputs(), indexes), selectElements(scan.columnIndexes(), indexes));
+                yield new SharedScan(
+                        scan.sharedId(),
+                        selectElements(scan.outputs(), indexes),
+                        selectElements(scan.columnIndexes(), indexes));
             }
             case Unary unary -> pruneUnary(unary, required);
             case Join join ->
@@ -107,9 +110,7 @@ public final class PruneColumns {
                 yield PlanTraversal.replaceInputs(join, List.of(pruneNode(join.left(), used), right));
             }
             case UnionAll union -> pruneUnion(union, required);
-            case RecursiveUnion union ->
-                PlanTraversal.rewriteInputs(
-                        union, PruneColumns::rewritePlan);
+            case RecursiveUnion union -> PlanTraversal.rewriteInputs(union, PruneColumns::rewritePlan);
             case WorkTableScan _, RemoteSource _ -> node;
         };
     }

@@ -1,20 +1,20 @@
 package io.nyala.optimizer.share;
 
+import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
-import io.nyala.plan.ColumnAllocator;
-import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
-import java.util.List;
 import io.nyala.optimizer.estimate.PlanCost;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanTraversal;
-import io.nyala.optimizer.PlanningState;
-import java.util.function.Predicate;
-import io.nyala.plan.PlanNode.Project;
 import io.nyala.optimizer.rule.PruneColumns;
+import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.SharedScan;
+import io.nyala.plan.PlanTraversal;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** Replaces the scans of a shared plan by copies of it if its rows cost more to keep than to compute again. */
 public final class InlineSharedPlans {
@@ -56,6 +56,8 @@ public final class InlineSharedPlans {
         PlanNode plan = sharedPlans.getPlan(scan.sharedId());
         ColumnRenamer renamer = ColumnRenamer.createForCopy(plan, allocator);
         return PruneColumns.rewritePlan(new Project(
-                renamer.renamePlan(plan), scan.outputs(), List.copyOf(renamer.renameColumns(sharedPlans.getSourceColumns(scan)))));
+                renamer.renamePlan(plan),
+                scan.outputs(),
+                List.copyOf(renamer.renameColumns(sharedPlans.getSourceColumns(scan)))));
     }
 }

@@ -1,16 +1,16 @@
 package io.nyala.optimizer.share;
 
-import io.nyala.plan.ColumnAllocator;
-import io.nyala.optimizer.tree.ColumnRenamer;
-import java.util.IdentityHashMap;
 import io.nyala.common.NyalaException;
-import io.nyala.plan.PlanNode;
-import io.nyala.optimizer.tree.PlanProperties;
-import io.nyala.plan.PlanTraversal;
-import io.nyala.optimizer.tree.Plans;
-import io.nyala.plan.PlanNode.Project;
-import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.common.SqlState;
+import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanTraversal;
+import java.util.IdentityHashMap;
 
 /**
  * Turns the analyzer's plan into a tree. The analyzer puts one node object, under a Project, at each reference of a CTE.
@@ -57,7 +57,9 @@ public final class SeparateRepeatedPlans {
         }
         ColumnRenamer renamer = ColumnRenamer.createForCopy(template, allocator);
         return new Project(
-                renamer.renamePlan(template), project.outputs(), Plans.mapList(project.expressions(), renamer::renameExpression));
+                renamer.renamePlan(template),
+                project.outputs(),
+                Plans.mapList(project.expressions(), renamer::renameExpression));
     }
 
     private PlanNode createTemplate(PlanNode plan) {

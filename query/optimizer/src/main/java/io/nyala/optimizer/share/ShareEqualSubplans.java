@@ -1,21 +1,21 @@
 package io.nyala.optimizer.share;
 
-import io.nyala.plan.PlanNode.Aggregate;
-import java.util.ArrayList;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.tree.ColumnRenamer;
-import java.util.Comparator;
-import java.util.HashSet;
-import io.nyala.plan.PlanNode.Join;
-import java.util.List;
-import io.nyala.plan.PlanNode;
 import io.nyala.optimizer.tree.PlanProperties;
-import io.nyala.plan.PlanTraversal;
 import io.nyala.optimizer.tree.Plans;
-import java.util.Set;
 import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Computes equal subplans once, whether they come from a CTE, a view or repeated text. It runs after predicate pushdown,
@@ -36,7 +36,8 @@ public final class ShareEqualSubplans {
 
     public static boolean scansTableTwice(PlanNode root) {
         Set<Long> tableIds = new HashSet<>();
-        return PlanTraversal.containsNode(root, node -> node instanceof TableScan scan && !tableIds.add(scan.tableId()));
+        return PlanTraversal.containsNode(
+                root, node -> node instanceof TableScan scan && !tableIds.add(scan.tableId()));
     }
 
     /** Whether this rule added the plan, which may then be inlined again. */
@@ -72,7 +73,9 @@ public final class ShareEqualSubplans {
                     copies.add(other.node);
                 }
             }
-            if (copies.size() > 1 && !PlanProperties.isVolatile(candidate.node) && PlanProperties.isSelfContained(candidate.node)) {
+            if (copies.size() > 1
+                    && !PlanProperties.isVolatile(candidate.node)
+                    && PlanProperties.isSelfContained(candidate.node)) {
                 return copies;
             }
         }
@@ -81,10 +84,13 @@ public final class ShareEqualSubplans {
 
     /** @param isExcluded true for a part of a join tree, since sharing it would fix the join order */
     private static Candidate collectCandidates(PlanNode node, boolean isExcluded, List<Candidate> candidates) {
-        int shape = node instanceof TableScan scan ? Long.hashCode(scan.tableId()) : node.getClass().getName().hashCode();
+        int shape = node instanceof TableScan scan
+                ? Long.hashCode(scan.tableId())
+                : node.getClass().getName().hashCode();
         int nodeCount = 1;
         for (PlanNode input : node.getInputs()) {
-            Candidate inputCandidate = collectCandidates(input, node instanceof Join && input instanceof Join, candidates);
+            Candidate inputCandidate =
+                    collectCandidates(input, node instanceof Join && input instanceof Join, candidates);
             shape = shape * 31 + inputCandidate.shape;
             nodeCount += inputCandidate.nodeCount;
         }
@@ -99,7 +105,9 @@ public final class ShareEqualSubplans {
         List<Column> firstColumns = ColumnRenamer.listDefinedColumns(first);
         List<Column> secondColumns = ColumnRenamer.listDefinedColumns(second);
         return Plans.mapList(firstColumns, Column::type).equals(Plans.mapList(secondColumns, Column::type))
-                && new ColumnRenamer(Plans.zipColumns(secondColumns, firstColumns)).renamePlan(second).equals(first);
+                && new ColumnRenamer(Plans.zipColumns(secondColumns, firstColumns))
+                        .renamePlan(second)
+                        .equals(first);
     }
 
     private static PlanNode replaceCopies(PlanNode node, List<PlanNode> copies, int sharedId) {

@@ -1,7 +1,5 @@
 package io.nyala.optimizer.subquery;
 
-import io.nyala.optimizer.tree.SharedPlans;
-
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 import static io.nyala.optimizer.tree.Plans.concatenate;
@@ -25,6 +23,7 @@ import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
+import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
@@ -56,11 +55,11 @@ import java.util.function.UnaryOperator;
 public final class DecorrelateSubqueries {
     private final PlanningContext context;
     private final ColumnAllocator allocator;
- private final SharedPlans sharedPlans;
+    private final SharedPlans sharedPlans;
 
     public DecorrelateSubqueries(PlanningContext context, SharedPlans sharedPlans) {
- this.context = context;
- this.sharedPlans = sharedPlans;
+        this.context = context;
+        this.sharedPlans = sharedPlans;
         this.allocator = context.columnAllocator();
     }
 
@@ -178,7 +177,9 @@ public final class DecorrelateSubqueries {
                 Join join = hoistOuterOperands(Plans.createJoin(JoinKind.INNER, left, aggregate, List.of()));
                 DomainSource domain = createDomainSource(join);
                 DomainPushdown pushdown = new DomainPushdown(domain, join.right(), context);
-                yield Plans.addFilter(pushdown.joinScalarAggregate(domain::getOuter, domain.getColumns(), (Aggregate) join.right()), conjuncts);
+                yield Plans.addFilter(
+                        pushdown.joinScalarAggregate(domain::getOuter, domain.getColumns(), (Aggregate) join.right()),
+                        conjuncts);
             }
             default -> resolveJoin(Plans.createJoin(JoinKind.INNER, left, right, conjuncts));
         };
@@ -188,7 +189,8 @@ public final class DecorrelateSubqueries {
     private PlanNode decorrelateOuter(Join join) {
         Set<Column> leftColumns = Plans.getOutputSet(join.left());
         if (!(join.right() instanceof Project project)
-                || Predicates.usesAny(join.condition(), Plans.getOutputSet(project)) || !isCorrelated(project, join.left())
+                || Predicates.usesAny(join.condition(), Plans.getOutputSet(project))
+                || !isCorrelated(project, join.left())
                 || project.expressions().stream()
                         .allMatch(value -> value instanceof Column column && !leftColumns.contains(column))) {
             return resolveJoin(join);
@@ -208,14 +210,16 @@ public final class DecorrelateSubqueries {
                                         new Literal(null, value.type()),
                                         value.type())));
         return Plans.createProject(
-                resolveJoin(Plans.createJoin(join.kind(), join.left(), right, splitConjuncts(join.condition()))), assignments);
+                resolveJoin(Plans.createJoin(join.kind(), join.left(), right, splitConjuncts(join.condition()))),
+                assignments);
     }
 
     /** Removes the references of join's right input to its left input. */
     private PlanNode resolveJoin(Join dependent) {
         LiftedPredicates lifted =
                 LiftedPredicates.liftPredicates(dependent.right(), Plans.getOutputSet(dependent.left()));
-        if (lifted != null && (lifted.predicates().isEmpty() || context.isEnabled(OptionalRule.SIMPLIFY_SUBQUERIES))) { return replaceInputs(dependent, dependent.left(), lifted.node(), lifted.predicates());
+        if (lifted != null && (lifted.predicates().isEmpty() || context.isEnabled(OptionalRule.SIMPLIFY_SUBQUERIES))) {
+            return replaceInputs(dependent, dependent.left(), lifted.node(), lifted.predicates());
         }
         Join join = hoistOuterOperands(dependent);
         DomainSource domain = createDomainSource(join);
@@ -226,8 +230,6 @@ public final class DecorrelateSubqueries {
     private DomainSource createDomainSource(Join join) {
         return new DomainSource(join.left(), join.right(), sharedPlans, allocator);
     }
-
-    
 
     private static Join replaceInputs(Join join, PlanNode left, PlanNode right, List<Expression> conjuncts) {
         Expression condition = combineConjuncts(concatenate(conjuncts, splitConjuncts(join.condition())));

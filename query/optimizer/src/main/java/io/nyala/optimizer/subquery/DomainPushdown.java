@@ -1,7 +1,5 @@
 package io.nyala.optimizer.subquery;
 
-import java.util.function.Supplier;
-
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 import static io.nyala.optimizer.tree.Plans.concatenate;
@@ -50,6 +48,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +97,6 @@ final class DomainPushdown {
         this.canSubstitute = context.isEnabled(OptionalRule.SIMPLIFY_SUBQUERIES)
                 && !PlanTraversal.containsNode(subquery, node -> canRaiseError(node) && isCorrelated(node));
     }
-
-    
 
     Bound bindPlan(PlanNode node) {
         LiftedPredicates lifted =

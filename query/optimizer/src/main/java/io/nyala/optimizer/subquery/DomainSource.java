@@ -1,21 +1,21 @@
 package io.nyala.optimizer.subquery;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.plan.ColumnAllocator;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Join;
-import io.nyala.plan.JoinKind;
-import java.util.List;
-import io.nyala.common.NyalaException;
-import io.nyala.plan.PlanNode;
-import io.nyala.optimizer.tree.PlanProperties;
-import io.nyala.plan.PlanTraversal;
-import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode.Project;
-import io.nyala.optimizer.tree.SharedPlans;
-import io.nyala.common.SqlState;
 import io.nyala.plan.PlanNode.Unary;
+import io.nyala.plan.PlanTraversal;
+import java.util.List;
 
 /** Builds the domain of a subquery: the distinct values, or a superset of them, of the outer columns that it uses. */
 final class DomainSource {
@@ -54,8 +54,12 @@ final class DomainSource {
     private PlanNode findSource(PlanNode node) {
         boolean keepsAllRows = node instanceof Project
                 || (node instanceof Join join
-                        && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK));
-        return keepsAllRows && hasColumns(node.getInputs().getFirst()) ? findSource(node.getInputs().getFirst()) : node;
+                        && (join.kind() == JoinKind.LEFT
+                                || join.kind() == JoinKind.SINGLE
+                                || join.kind() == JoinKind.MARK));
+        return keepsAllRows && hasColumns(node.getInputs().getFirst())
+                ? findSource(node.getInputs().getFirst())
+                : node;
     }
 
     /**

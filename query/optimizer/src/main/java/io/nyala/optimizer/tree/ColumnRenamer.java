@@ -1,10 +1,8 @@
 package io.nyala.optimizer.tree;
 
-import io.nyala.function.expression.Expression;
-import io.nyala.plan.PlanNode.SharedScan;
-
 import static io.nyala.optimizer.tree.Plans.mapList;
 
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
 import io.nyala.plan.AggregateCall;
@@ -22,6 +20,7 @@ import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.TableWrite;
@@ -85,8 +84,7 @@ public final class ColumnRenamer {
     }
 
     private PlanNode renameNode(PlanNode original) {
-        PlanNode node = NodeExpressions.rewriteExpressions(
-                original, this::renameExpression);
+        PlanNode node = NodeExpressions.rewriteExpressions(original, this::renameExpression);
         return switch (node) {
             case Unary unary -> renameUnary(unary);
             case TableScan scan ->
@@ -125,8 +123,9 @@ public final class ColumnRenamer {
                         union.isDistinct(),
                         renameColumns(union.outputs()));
             case WorkTableScan scan -> new WorkTableScan(scan.workTableId(), renameColumns(scan.outputs()));
-            case SharedScan scan -> new SharedScan(scan.sharedId(), renameColumns(scan.outputs()), scan.columnIndexes());
- case RemoteSource source -> new RemoteSource(source.fragmentId(), renameColumns(source.outputs()));
+            case SharedScan scan ->
+                new SharedScan(scan.sharedId(), renameColumns(scan.outputs()), scan.columnIndexes());
+            case RemoteSource source -> new RemoteSource(source.fragmentId(), renameColumns(source.outputs()));
         };
     }
 

@@ -109,7 +109,8 @@ public final class PlanProperties {
     }
 
     public static boolean isVolatile(PlanNode root) {
-        return PlanTraversal.containsNode(root, node -> NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile));
+        return PlanTraversal.containsNode(
+                root, node -> NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile));
     }
 
     /** Whether root refers to no column of an outer query and no work table of an enclosing recursion. */

@@ -1,15 +1,15 @@
 package io.nyala.optimizer.tree;
 
-import java.util.ArrayList;
 import io.nyala.function.expression.Expression.Column;
-import java.util.stream.IntStream;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SharedScan;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanTraversal;
 import java.util.Set;
-import io.nyala.plan.PlanNode.SharedScan;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The subplans of a statement that are computed once and read by several SharedScans. Before fragmentation, the sharedId
@@ -37,7 +37,8 @@ public final class SharedPlans {
 
     /** Returns a scan of all columns, as outputs. */
     public static SharedScan createScan(int sharedId, List<Column> outputs) {
-        return new SharedScan(sharedId, outputs, IntStream.range(0, outputs.size()).boxed().toList());
+        return new SharedScan(
+                sharedId, outputs, IntStream.range(0, outputs.size()).boxed().toList());
     }
 
     /** Returns the column of the shared plan for each output of scan. */
