@@ -19,6 +19,11 @@
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <!-- The annotations on the PostgreSQL driver's COPY classes. -->
     <dependency>
       <groupId>org.checkerframework</groupId>
