@@ -1,0 +1,178 @@
+package io.nyala.execution;
+
+import static io.nyala.execution.TestRows.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.execution.exchange.LocalExchange;
+import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Stopping, memory limits, flow control and scheduling. TestEngine.close checks that nothing outlives its query. */
+@Timeout(120)
+class ExecutionEngineTest {
+    private static final long UNBOUNDED_ROW_COUNT = Long.MAX_VALUE - 1;
+    private static final NyalaException CANCELLATION =
+            new NyalaException(SqlState.QUERY_CANCELED, "cancelled by the test");
+
+    private final TestEngine engine = new TestEngine(new ExecutionConfig(2, 64 << 20, 48 << 20));
+
+    @AfterEach
+    void closeEngine() {
+        engine.close();
+    }
+
+    @Test
+    void limitEndsAnUnboundedInput() {
+        assertThat(engine.runPlan(new PlanNode.Limit(engine.createSeries(UNBOUNDED_ROW_COUNT), 5000, 2)))
+                .containsExactly(createRow(5001L), createRow(5002L));
+    }
+
+    @Test
+    void limitWakesInstancesThatWaitForAnExchange() {
+        LocalExchange exchange = new LocalExchange();
+        SinkFactory sender = exchange.createSinkFactory();
+        PlanNode plan =
+                new PlanNode.Limit(new PlanNode.RemoteSource(1, List.of(engine.createColumn(DataType.BIGINT))), 0, 1);
+        CollectingSink sink = new CollectingSink(1);
+        QueryHandle handle = engine.getEngine()
+                .startQuery(List.of(TestEngine.assignPlan(plan, Map.of(1, exchange), sink, 8)), TestEngine.CONTEXT);
+        sender.createSink().pushBatch(Batch.fromRows(List.of(DataType.BIGINT), List.of(createRow(7L), createRow(8L))));
+        handle.getCompletionFuture().join();
+        assertThat(sink.getRows(0, List.of(DataType.BIGINT))).containsExactly(createRow(7L));
+        assertThat(sender.isSatisfied()).isTrue();
+        assertThat(handle.getStatistics().fragments().getFirst().instanceCount())
+                .isEqualTo(8);
+    }
+
+    @Test
+    void abandonedSinkEndsTheFragmentSuccessfully() {
+        CollectingSink sink = new CollectingSink(1);
+        QueryHandle handle = engine.startPlan(engine.countRows(engine.createSeries(UNBOUNDED_ROW_COUNT)), sink);
+        sink.abandonOutput();
+        handle.getCompletionFuture().join();
+        assertThat(sink.isFinished()).isTrue();
+    }
+
+    @Test
+    void producerWaitsForCreditAndCanBeCancelled() {
+        CollectingSink sink = new CollectingSink(1);
+        sink.setWritableFuture(new CompletableFuture<>());
+        QueryHandle handle = engine.startPlan(engine.createSeries(UNBOUNDED_ROW_COUNT), sink);
+        sink.awaitFirstBatch();
+        assertThat(engine.runPlan(engine.countRows(engine.createSeries(1_000_000))))
+                .containsExactly(createRow(1_000_000L));
+        assertThat(sink.getBatchCount(0)).isEqualTo(1);
+        assertCancellable(handle, sink);
+    }
+
+    @Test
+    void shortQueriesFinishBesideJoinExplosions() {
+        CollectingSink sink = new CollectingSink(1);
+        PlanNode crossJoin = new PlanNode.Join(
+                JoinKind.INNER,
+                engine.createSeries(UNBOUNDED_ROW_COUNT),
+                engine.createSeries(100_000),
+                List.of(),
+                Literal.TRUE,
+                null);
+        List<QueryHandle> handles = Stream.generate(() -> engine.startPlan(engine.countRows(crossJoin), sink))
+                .limit(4)
+                .toList();
+        for (long rowCount = 1; rowCount <= 50; rowCount++) {
+            assertThat(engine.runPlan(engine.countRows(engine.createSeries(rowCount))))
+                    .containsExactly(createRow(rowCount));
+        }
+        handles.forEach(handle -> assertCancellable(handle, sink));
+    }
+
+    @Test
+    void everyBlockingOperatorObeysTheMemoryLimit() {
+        PlanNode series = engine.createSeries(UNBOUNDED_ROW_COUNT);
+        Column value = series.getOutputColumns().getFirst();
+        List<SortKey> order = List.of(new SortKey(value, true, false));
+        AggregateCall distinctCount = new AggregateCall(
+                "count",
+                List.of(value),
+                null,
+                true,
+                List.of(),
+                List.of(),
+                List.of(engine.createColumn(DataType.BIGINT)));
+        for (PlanNode plan : List.of(
+                new PlanNode.Sort(series, order),
+                new PlanNode.Window(series, List.of(value), order, List.of()),
+                new PlanNode.Aggregate(series, List.of(value), List.of(), AggregateStep.SINGLE),
+                new PlanNode.Aggregate(series, List.of(), List.of(distinctCount), AggregateStep.SINGLE),
+                new PlanNode.Aggregate(
+                        series, List.of(), List.of(engine.createCall("array_agg", value)), AggregateStep.SINGLE),
+                new PlanNode.Join(JoinKind.INNER, engine.createSeries(1), series, List.of(), Literal.TRUE, null))) {
+            assertThatThrownBy(() -> engine.runPlan(plan))
+                    .isInstanceOfSatisfying(
+                            NyalaException.class,
+                            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY))
+                    .hasMessageContaining("limit of 48 MiB");
+        }
+    }
+
+    @Test
+    void errorInOneFragmentStopsTheOthers() {
+        Expression division = FunctionRegistry.resolveOperator(
+                "/", List.of(new Literal(1L, DataType.BIGINT), new Literal(0L, DataType.BIGINT)));
+        PlanNode failingPlan =
+                new PlanNode.Values(List.of(engine.createColumn(DataType.BIGINT)), List.of(List.of(division)));
+        CollectingSink sink = new CollectingSink(1);
+        QueryHandle handle = engine.getEngine()
+                .startQuery(
+                        List.of(
+                                TestEngine.assignPlan(
+                                        new PlanNode.RemoteSource(1, List.of()),
+                                        Map.of(1, new LocalExchange()),
+                                        sink,
+                                        0),
+                                TestEngine.assignPlan(failingPlan, Map.of(), sink, 0)),
+                        TestEngine.CONTEXT);
+        assertThatThrownBy(() -> Futures.awaitResult(handle.getCompletionFuture()))
+                .hasMessageContaining("division by zero");
+        assertThat(sink.isFinished()).isFalse();
+    }
+
+    @Test
+    void reportsRowCountsInPreOrder() {
+        QueryHandle handle = engine.startPlan(engine.countRows(engine.createSeries(10)), new CollectingSink(1));
+        handle.getCompletionFuture().join();
+        ExecutionStatistics.FragmentStatistics fragment =
+                handle.getStatistics().fragments().getFirst();
+        assertThat(fragment.operators())
+                .map(ExecutionStatistics.OperatorStatistics::outputRowCount)
+                .containsExactly(1L, 10L, 1L);
+        assertThat(fragment.instanceCount()).isEqualTo(1);
+    }
+
+    private static void assertCancellable(QueryHandle handle, CollectingSink sink) {
+        handle.cancelQuery(CANCELLATION);
+        assertThatThrownBy(() -> Futures.awaitResult(handle.getCompletionFuture()))
+                .isSameAs(CANCELLATION);
+        assertThat(sink.isFinished()).isFalse();
+    }
+}
