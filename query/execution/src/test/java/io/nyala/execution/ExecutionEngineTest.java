@@ -32,8 +32,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class ExecutionEngineTest {
     private static final long UNBOUNDED_ROW_COUNT = Long.MAX_VALUE - 1;
-    private static final NyalaException CANCELLATION =
-            new NyalaException(SqlState.QUERY_CANCELED, "cancelled by the test");
 
     private final TestEngine engine = new TestEngine(new ExecutionConfig(2, 64 << 20, 48 << 20));
 
@@ -170,9 +168,10 @@ class ExecutionEngineTest {
     }
 
     private static void assertCancellable(QueryHandle handle, CollectingSink sink) {
-        handle.cancelQuery(CANCELLATION);
+        NyalaException cause = new NyalaException(SqlState.QUERY_CANCELED, "cancelled by the test");
+        handle.cancelQuery(cause);
         assertThatThrownBy(() -> Futures.awaitResult(handle.getCompletionFuture()))
-                .isSameAs(CANCELLATION);
+                .isSameAs(cause);
         assertThat(sink.isFinished()).isFalse();
     }
 }
