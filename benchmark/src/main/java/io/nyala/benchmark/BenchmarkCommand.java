@@ -1,6 +1,7 @@
 package io.nyala.benchmark;
 
 import io.nyala.benchmark.freight.FreightCommand;
+import io.nyala.benchmark.metadata.MetadataCommand;
 import io.nyala.benchmark.tpc.TpcCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             FreightCommand.class,
+            MetadataCommand.class,
             TpcCommand.class,
         })
 public final class BenchmarkCommand {

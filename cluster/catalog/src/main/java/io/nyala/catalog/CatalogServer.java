@@ -20,6 +20,9 @@ import java.util.concurrent.Executors;
 
 /** The entry class of the catalog service: one replica of a group of one or three. */
 public final class CatalogServer implements AutoCloseable {
+    /** The directory of the catalog within a replica's data directory. */
+    public static final String DIRECTORY_NAME = "catalog";
+
     private static final String SEED_FILE_NAME = "seed";
 
     private final RpcTransport transport;

@@ -1,5 +1,6 @@
 package io.nyala.cli;
 
+import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
 import io.nyala.cli.demo.DemoCommand;
@@ -26,7 +27,8 @@ import picocli.CommandLine.Command;
             ClusterCommand.class,
             NodeCommand.class,
             SqlCommand.class,
-            CertificateCommand.class
+            CertificateCommand.class,
+            BackupCommand.class
         })
 public final class NyalaCommand {
     private NyalaCommand() {}

@@ -26,7 +26,7 @@ final class CatalogNode implements Node {
         Settings settings = context.settings;
         transport = context.transport;
         Path dataDirectory = context.openDataDirectory();
-        Path catalogDirectory = dataDirectory.resolve("catalog");
+        Path catalogDirectory = dataDirectory.resolve(CatalogServer.DIRECTORY_NAME);
         membership = context.startMembership(
                 MembershipConfig.forObserver(settings.getValue(Setting.HEALTH_ADDRESS)), dataDirectory);
         if (settings.getValue(Setting.BOOTSTRAP)) {

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,7 @@ final class WorkerNode implements Node {
     private final Coordinator coordinator;
     private final QueryMetrics queryMetrics = new QueryMetrics();
     private final CountDownLatch metadataLoaded = new CountDownLatch(1);
+    private volatile Instant metadataAppliedAt = Instant.EPOCH;
     private volatile @Nullable PgServer sqlServer;
 
     WorkerNode(NodeContext context) throws IOException {
@@ -116,6 +118,8 @@ final class WorkerNode implements Node {
     @Override
     public void addHealthFields(Map<String, Object> fields) {
         fields.put("metadata_version", metadata.getSnapshot().getVersion());
+        fields.put("metadata_applied_at", metadataAppliedAt);
+        fields.put("witnesses", metadata.getSnapshot().getWitnessNames());
         fields.put("witness_count", metadata.getSnapshot().getWitnessNames().size());
         fields.put("health_service_reachable", membership.isServiceConnected());
         fields.put("catalog_service_reachable", metadata.isCatalogReachable() && metadata.isCaughtUp());
@@ -184,6 +188,7 @@ final class WorkerNode implements Node {
     }
 
     private void handleSnapshot(MetadataSnapshot snapshot) {
+        metadataAppliedAt = Instant.now();
         if (snapshot.getWorkerLifecycle(context.transport.getLocalIdentity().name()) == WorkerLifecycle.REMOVED) {
             context.removal.complete(null);
         }

@@ -58,6 +58,7 @@ public final class WorkloadDriver {
     private final WriteTraffic writes;
     private final BlockingQueue<Session> idleSessions = new LinkedBlockingQueue<>();
     private final Queue<QueryOutcome> outcomes = new ConcurrentLinkedQueue<>();
+    private volatile boolean stopped;
 
     /** Spreads the sessions over the Nyala workers at urls. */
     public WorkloadDriver(FreightData data, List<String> urls, TrafficOptions options) {
@@ -82,6 +83,7 @@ public final class WorkloadDriver {
         }
         openSessions();
         List<Arrival> arrivals = drawArrivals();
+        int sentCount = 0;
         long startEpochMillis = System.currentTimeMillis();
         long startNanos = System.nanoTime();
         try (ExecutorService executor = Executors.newCachedThreadPool();
@@ -94,6 +96,10 @@ public final class WorkloadDriver {
                                         .toNanos());
             }
             for (Arrival arrival : arrivals) {
+                if (stopped) {
+                    break;
+                }
+                sentCount++;
                 long dueNanos = startNanos + (long) (arrival.seconds() * 1e9);
                 sleepUntil(dueNanos);
                 queryExecutor.execute(() -> outcomes.add(runQuery(arrival, dueNanos)));
@@ -102,9 +108,9 @@ public final class WorkloadDriver {
         for (Session session : idleSessions) {
             session.connection().close();
         }
-        if (outcomes.size() != arrivals.size()) {
+        if (outcomes.size() != sentCount) {
             throw new IllegalStateException(
-                    "%d of %d arrivals have no outcome".formatted(arrivals.size() - outcomes.size(), arrivals.size()));
+                    "%d of %d arrivals have no outcome".formatted(sentCount - outcomes.size(), sentCount));
         }
         return new RunRecord(
                 data.seed,
@@ -115,6 +121,15 @@ public final class WorkloadDriver {
                 options.warmupSeconds,
                 List.copyOf(outcomes),
                 List.copyOf(writes.outcomes));
+    }
+
+    public boolean hasOutcomes() {
+        return !outcomes.isEmpty();
+    }
+
+    /** Ends a run without writes early. */
+    public void stopArrivals() {
+        stopped = true;
     }
 
     static void sleepUntil(long dueNanos) {

@@ -1,0 +1,199 @@
+package io.nyala.benchmark.metadata;
+
+import io.nyala.catalog.CatalogConfig;
+import io.nyala.catalog.CatalogServer;
+import io.nyala.health.FileViewStore;
+import io.nyala.health.MembershipClient;
+import io.nyala.health.MembershipConfig;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.worker.MetadataConfig;
+import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.TransportConfig;
+import io.nyala.vector.DataType;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * How one catalog replica and one worker's metadata replica grow with the number of partitions. Both run in this JVM
+ * over loopback, and the manifests name files that do not exist, since nothing reads them.
+ */
+final class GrowthMeasurement {
+    private static final int PARTITIONS_PER_TABLE = 158;
+    private static final int PARTITIONS_PER_BULK_COMMIT = 100_000;
+    private static final int REPLICA_SET_COUNT = 1000;
+    private static final int LOADER_COUNT = 8;
+    private static final int SAMPLE_COUNT = 1000;
+    private static final List<Column> COLUMNS = IntStream.rangeClosed(1, 16)
+            .mapToObj(id -> new Column(id, "column_" + id, id == 1 ? DataType.DATE : DataType.INTEGER, false))
+            .toList();
+    private static final ColumnMapping MAPPING = ColumnMapping.of(COLUMNS, COLUMNS.subList(0, 2));
+
+    private final Path directory;
+    private final int partitionCount;
+    private final Figures figures;
+    private final String prefix;
+    private int catalogPort;
+
+    /** The largest table has a twentieth of the partitions, and the number of tables grows with the rest. */
+    GrowthMeasurement(Path directory, int partitionCount, Figures figures) {
+        this.directory = directory;
+        this.partitionCount = partitionCount;
+        this.figures = figures;
+        this.prefix = "%,d partitions: ".formatted(partitionCount);
+    }
+
+    void measureGrowth() throws Exception {
+        CatalogServer.bootstrapStorage(directory.resolve("catalog"), "admin", "none");
+        try (NettyTransport catalogTransport = startCatalogTransport();
+                CatalogServer _ = startCatalog(catalogTransport);
+                NettyTransport workerTransport = NettyTransport.start(TransportConfig.forLoopback("worker"));
+                WorkerMetadataService worker = startWorker(workerTransport)) {
+            long startNanos = System.nanoTime();
+            int largestTableId = loadTables(worker);
+            figures.addFigure(
+                    prefix + "load " + worker.getSnapshot().getRelations().size() + " tables",
+                    "%.1f s".formatted(Figures.getElapsedMillis(startNanos) / 1000));
+            measureChanges(worker, largestTableId);
+        }
+        long baseHeapBytes = measureLiveHeap();
+        long startNanos = System.nanoTime();
+        try (NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("worker"));
+                WorkerMetadataService worker = startWorker(transport)) {
+            reportRestart("worker", startNanos, baseHeapBytes);
+            startNanos = System.nanoTime();
+            baseHeapBytes = measureLiveHeap();
+            try (NettyTransport catalogTransport = startCatalogTransport();
+                    CatalogServer _ = startCatalog(catalogTransport)) {
+                MeasuredCluster.waitUntil(worker::isCatalogReachable);
+                reportRestart("catalog", startNanos, baseHeapBytes);
+            }
+        }
+    }
+
+    private void reportRestart(String node, long startNanos, long baseHeapBytes) throws IOException {
+        figures.addFigure(
+                prefix + node + " restart, heap, disk per partition",
+                "%.0f ms, %.1f MB, %.1f B"
+                        .formatted(
+                                Figures.getElapsedMillis(startNanos),
+                                (double) (measureLiveHeap() - baseHeapBytes) / (1 << 20),
+                                (double) Figures.measureDirectoryBytes(directory.resolve(node)) / partitionCount));
+    }
+
+    private int loadTables(MetadataService worker) throws InterruptedException, ExecutionException {
+        int largestTableId = createTable(worker, "largest");
+        int largestCount = partitionCount / 20;
+        for (int start = 0; start < largestCount; start += PARTITIONS_PER_BULK_COMMIT) {
+            addPartitions(worker, largestTableId, start, Math.min(PARTITIONS_PER_BULK_COMMIT, largestCount - start));
+        }
+        try (ExecutorService executor = Executors.newFixedThreadPool(LOADER_COUNT)) {
+            for (Future<CommitResult> load :
+                    executor.invokeAll(IntStream.range(0, (partitionCount - largestCount) / PARTITIONS_PER_TABLE)
+                            .<Callable<CommitResult>>mapToObj(index -> () -> addPartitions(
+                                    worker, createTable(worker, "table_" + index), 0, PARTITIONS_PER_TABLE))
+                            .toList())) {
+                load.get();
+            }
+        }
+        return largestTableId;
+    }
+
+    private void measureChanges(MetadataService worker, int tableId) {
+        List<Double> alterTimes = new ArrayList<>();
+        List<Double> appendTimes = new ArrayList<>();
+        for (int index = 0; index < SAMPLE_COUNT; index++) {
+            long startNanos = System.nanoTime();
+            worker.commitChanges(List.of(new Change.RenameColumn(tableId, 3, "renamed_" + index)), List.of(), true);
+            alterTimes.add(Figures.getElapsedMillis(startNanos));
+            startNanos = System.nanoTime();
+            addPartitions(worker, tableId, partitionCount + index, 1);
+            appendTimes.add(Figures.getElapsedMillis(startNanos));
+        }
+        figures.addDistribution(prefix + "sync ALTER of the largest table", alterTimes, "ms");
+        figures.addDistribution(prefix + "begin and commit one more partition", appendTimes, "ms");
+    }
+
+    private static int createTable(MetadataService worker, String name) {
+        int tableId = worker.allocateObjectId();
+        worker.commitChanges(
+                List.of(new Change.CreateTable(
+                        tableId, Schema.PUBLIC_ID, name, Role.ADMINISTRATOR_ID, COLUMNS, List.of(1, 2))),
+                List.of(),
+                false);
+        return tableId;
+    }
+
+    private static CommitResult addPartitions(MetadataService worker, int tableId, int firstIndex, int count) {
+        long writeId = worker.beginWrite();
+        RandomGenerator random = new SplittableRandom(writeId);
+        List<NewFile> files = IntStream.range(0, count)
+                .mapToObj(index -> {
+                    int setIndex = random.nextInt(REPLICA_SET_COUNT);
+                    return new NewFile(
+                            FileIds.createFileId(writeId, index),
+                            random.nextLong(1L << 30),
+                            random.nextLong(1L << 24),
+                            random.nextInt(),
+                            List.of("a" + setIndex % 10, "b" + setIndex / 10 % 10, "c" + setIndex / 100),
+                            MAPPING,
+                            List.of((firstIndex + index) / 200L, (firstIndex + index) % 200L));
+                })
+                .toList();
+        return worker.commitChanges(
+                List.of(new Change.AddFiles(tableId, files, WriteStatistics.EMPTY)), List.of(writeId), true);
+    }
+
+    private NettyTransport startCatalogTransport() {
+        NettyTransport transport =
+                NettyTransport.start(TransportConfig.forLoopback("catalog").withPort(catalogPort));
+        catalogPort = transport.getLocalAddress().port();
+        return transport;
+    }
+
+    private CatalogServer startCatalog(RpcTransport transport) throws IOException {
+        return CatalogServer.start(
+                new CatalogConfig(directory.resolve("catalog"), List.of(transport.getLocalAddress())), transport);
+    }
+
+    /** The membership client is never started, so it knows only the local worker and contacts nothing. */
+    private WorkerMetadataService startWorker(RpcTransport transport) throws IOException {
+        MembershipClient membership = new MembershipClient(
+                transport,
+                MembershipConfig.forWorker(transport.getLocalAddress(), "rack"),
+                new FileViewStore(directory.resolve("membership")));
+        return WorkerMetadataService.start(
+                new MetadataConfig(
+                        directory.resolve("worker"),
+                        List.of(new NodeAddress(transport.getLocalAddress().host(), catalogPort))),
+                transport,
+                membership);
+    }
+
+    private static long measureLiveHeap() {
+        ManagementFactory.getMemoryMXBean().gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}

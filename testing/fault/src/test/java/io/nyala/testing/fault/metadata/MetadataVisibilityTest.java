@@ -1,0 +1,189 @@
+package io.nyala.testing.fault.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What workers receive and what their clients see, on real processes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class MetadataVisibilityTest {
+    private static final int WORKER_COUNT = 4;
+    private static final String METADATA_BYTES = "nyala_topic_received_bytes_total{topic=\"metadata\"}";
+
+    private LocalCluster cluster;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) {
+        cluster = LocalCluster.start(directory, WORKER_COUNT);
+    }
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void startStoppedNodes() {
+        cluster.resumeNodes(cluster.getWorkerNames().toArray(String[]::new));
+        cluster.startAllNodes();
+    }
+
+    @Test
+    void bytesPerChangeDoNotDependOnTableSize() throws SQLException {
+        cluster.executeSql(
+                0,
+                "CREATE TABLE readings (value int, gateway int) PARTITIONED BY (gateway); INSERT INTO readings SELECT n, n FROM generate_series(1, 500) AS n");
+
+        assertThat(measureReceivedBytes("ALTER TABLE readings ADD COLUMN note text"))
+                .isLessThan(100);
+        assertThat(measureReceivedBytes("INSERT INTO readings VALUES (7, 501, NULL)"))
+                .isLessThan(250);
+        assertThat(measureReceivedBytes("DROP TABLE readings")).isLessThan(100);
+    }
+
+    @Test
+    void syncChangesPassFrozenWorkerWhichThenCatchesUpFromDeltas() throws SQLException {
+        cluster.executeSql(0, "CREATE TABLE renamed (c0 int); INSERT INTO renamed VALUES (5)");
+        long copyCount = countStateCopies("worker-4");
+        cluster.freezeNodes("worker-4");
+        try (Connection writer = cluster.openConnection(0);
+                Connection reader = cluster.openConnection(1)) {
+            for (int index = 1; index <= 300; index++) {
+                LocalCluster.executeSql(
+                        writer, "ALTER TABLE renamed RENAME COLUMN c%d TO c%d".formatted(index - 1, index));
+                assertThat(LocalCluster.executeSql(reader, "SELECT c%d FROM renamed WHERE false".formatted(index)))
+                        .isEmpty();
+            }
+        }
+
+        cluster.resumeNodes("worker-4");
+
+        assertThat(cluster.executeSql(3, "SELECT c300 FROM renamed")).containsExactly(List.of("5"));
+        assertThat(countStateCopies("worker-4")).isEqualTo(copyCount);
+    }
+
+    @Test
+    void changeWithoutSyncReachesEveryWorkerAndFollowsItsSession() throws SQLException {
+        try (Connection writer = cluster.openConnection(0)) {
+            LocalCluster.executeSql(writer, "SET sync_mode = off");
+            LocalCluster.executeSql(writer, "CREATE TABLE unsynchronized (id int)");
+            long version = readVersion(writer);
+
+            try (Connection reader = cluster.openConnection(2)) {
+                LocalCluster.executeSql(reader, "SET min_metadata_version = " + version);
+                assertThat(LocalCluster.executeSql(reader, "SELECT count(*) FROM unsynchronized"))
+                        .containsExactly(List.of("0"));
+            }
+            waitUntilApplied(version);
+        }
+    }
+
+    @Test
+    void coordinatorFrozenThroughSyncWriteSeesItWithCatalogDown() throws SQLException {
+        cluster.executeSql(0, "CREATE TABLE fenced (id int)");
+        try (Connection reader = cluster.openConnection(3)) {
+            cluster.freezeNodes("worker-4");
+            // The catalog sends a frozen worker one window of deltas, so these fill it before the write that matters.
+            for (int index = 0; index < 6; index++) {
+                cluster.executeSql(
+                        0, "CREATE VIEW filler_%d AS SELECT '%s' AS text".formatted(index, "x".repeat(64_000)));
+            }
+            cluster.executeSql(0, "ALTER TABLE fenced ADD COLUMN dock int");
+            cluster.killNodes("catalog-1");
+            cluster.resumeNodes("worker-4");
+
+            assertThat(LocalCluster.executeSql(reader, "SELECT count(dock) FROM fenced"))
+                    .containsExactly(List.of("0"));
+        }
+    }
+
+    @Test
+    void readsContinueAndWritesAreRefusedWhileBothServicesAreDown() throws SQLException {
+        cluster.executeSql(0, "CREATE TABLE cold AS SELECT n FROM generate_series(1, 100) AS n");
+        Path olderDisk = copyStoppedWorker("worker-2");
+        cluster.executeSql(0, "ALTER TABLE cold RENAME TO colder");
+        cluster.killNodes("catalog-1", LocalCluster.HEALTH, "worker-2");
+        cluster.replaceDisk("worker-2", olderDisk);
+        cluster.startNodes("worker-2");
+
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            assertThat(cluster.executeSql(index, "SELECT sum(n) FROM colder")).containsExactly(List.of("5050"));
+        }
+        assertThatThrownBy(() -> cluster.executeSql(0, "INSERT INTO colder VALUES (1)"))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("57P03"));
+
+        cluster.killNodes(cluster.getWorkerNames().toArray(String[]::new));
+        cluster.startNodes(cluster.getWorkerNames().toArray(String[]::new));
+        assertThat(cluster.executeSql(1, "SELECT sum(n) FROM colder")).containsExactly(List.of("5050"));
+
+        cluster.startNodes("catalog-1", LocalCluster.HEALTH);
+        cluster.executeSql(0, "INSERT INTO colder VALUES (1)");
+        assertThat(cluster.executeSql(2, "SELECT sum(n) FROM colder")).containsExactly(List.of("5051"));
+    }
+
+    @Test
+    void workerWithoutWitnessesOrCatalogAnswersOnlyWithAllowStaleReads() throws SQLException {
+        try (Connection connection = cluster.openConnection(0)) {
+            LocalCluster.executeSql(connection, "CREATE TABLE lonely (id int)");
+            cluster.killNodes("catalog-1", "worker-2", "worker-3", "worker-4");
+
+            assertThatThrownBy(() -> LocalCluster.executeSql(connection, "SELECT count(*) FROM lonely"))
+                    .hasMessageContaining("allow_stale_reads");
+            LocalCluster.executeSql(connection, "SET allow_stale_reads = on");
+            assertThat(LocalCluster.executeSql(connection, "SELECT count(*) FROM lonely"))
+                    .containsExactly(List.of("0"));
+        }
+    }
+
+    private double measureReceivedBytes(String sql) throws SQLException {
+        try (Connection connection = cluster.openConnection(0)) {
+            waitUntilApplied(readVersion(connection));
+            double bytesBefore = cluster.readMetric("worker-3", METADATA_BYTES);
+            LocalCluster.executeSql(connection, sql);
+            waitUntilApplied(readVersion(connection));
+            return cluster.readMetric("worker-3", METADATA_BYTES) - bytesBefore;
+        }
+    }
+
+    private void waitUntilApplied(long version) {
+        for (String name : cluster.getWorkerNames()) {
+            Await.waitUntil(
+                    name + " has version " + version,
+                    () -> cluster.readMetric(name, "nyala_metadata_version") >= version);
+        }
+    }
+
+    private Path copyStoppedWorker(String name) {
+        cluster.killNodes(name);
+        Path copy = cluster.copyDisk(name);
+        cluster.startNodes(name);
+        return copy;
+    }
+
+    private long countStateCopies(String name) {
+        return cluster.readLog(name)
+                .lines()
+                .filter(line -> line.contains("with a copy of version"))
+                .count();
+    }
+
+    private static long readVersion(Connection connection) throws SQLException {
+        return Long.parseLong(LocalCluster.executeSql(connection, "SELECT metadata_version()")
+                .getFirst()
+                .getFirst());
+    }
+}
