@@ -106,8 +106,8 @@ public interface Change {
 
     record CreateRole(Role role) implements Change {}
 
-    /** Replaces the name, attributes and password of the role with the same id, and keeps its memberships. */
-    record AlterRole(Role role) implements Change {}
+    /** Replaces the name, attributes and password of the role with the same id, and keeps its memberships. A serialization failure unless the role still equals baseRole, so that a pending change cannot undo a demotion. */
+    record AlterRole(Role role, Role baseRole) implements Change {}
 
     /** Refused while the role owns an object or holds a privilege. */
     record DropRole(int roleId) implements Change {}

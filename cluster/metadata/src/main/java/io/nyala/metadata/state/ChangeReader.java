@@ -57,7 +57,7 @@ public final class ChangeReader {
             case ALTER_COLUMN_TYPE -> new Change.AlterColumnType(in.readInt(), in.readInt(), in.readType());
             case DROP_NOT_NULL -> new Change.DropNotNull(in.readInt(), in.readInt());
             case CREATE_ROLE -> new Change.CreateRole(in.readRole());
-            case ALTER_ROLE -> new Change.AlterRole(in.readRole());
+            case ALTER_ROLE -> new Change.AlterRole(in.readRole(), in.readRole());
             case DROP_ROLE -> new Change.DropRole(in.readInt());
             case SET_MEMBERSHIP -> new Change.SetMembership(in.readInt(), in.readInt(), in.readBoolean());
             case SET_PRIVILEGES ->

@@ -59,7 +59,7 @@ public final class ChangeWriter {
                 List.of(ChangeTag.ALTER_COLUMN_TYPE, c.tableId(), c.columnId(), c.newType());
             case Change.DropNotNull c -> List.of(ChangeTag.DROP_NOT_NULL, c.tableId(), c.columnId());
             case Change.CreateRole c -> List.of(ChangeTag.CREATE_ROLE, c.role());
-            case Change.AlterRole c -> List.of(ChangeTag.ALTER_ROLE, c.role());
+            case Change.AlterRole c -> List.of(ChangeTag.ALTER_ROLE, c.role(), c.baseRole());
             case Change.DropRole c -> List.of(ChangeTag.DROP_ROLE, c.roleId());
             case Change.SetMembership c -> List.of(ChangeTag.SET_MEMBERSHIP, c.groupId(), c.memberId(), c.granted());
             case Change.SetPrivileges c ->

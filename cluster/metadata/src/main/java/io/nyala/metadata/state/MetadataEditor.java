@@ -114,7 +114,7 @@ public final class MetadataEditor {
             case Change.RenameRelation rename -> relations.renameRelation(rename);
             case Change.SetOwner setOwner -> relations.setOwner(setOwner);
             case Change.CreateRole create -> roles.createRole(create.role());
-            case Change.AlterRole alter -> roles.alterRole(alter.role());
+            case Change.AlterRole alter -> roles.alterRole(alter.role(), alter.baseRole());
             case Change.DropRole drop -> roles.dropRole(drop.roleId());
             case Change.SetMembership membership -> roles.setMembership(membership);
             case Change.SetPrivileges privileges -> roles.setPrivileges(privileges);

@@ -19,8 +19,13 @@ record RoleEditor(MetadataState state) {
         putRole(role, role.memberOfIds());
     }
 
-    void alterRole(Role role) {
+    void alterRole(Role role, Role baseRole) {
         Role existing = state.requireRole(role.id());
+        if (!existing.equals(baseRole)) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "role \"" + existing.name() + "\" was changed by a concurrent transaction");
+        }
         if (!existing.name().equals(role.name())) {
             checkNameIsFree(role.name());
         }

@@ -149,7 +149,9 @@ class DefinitionChangesTest {
         log.assertRejected(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, new Change.DropRole(groupId));
         log.assertRejected(
                 SqlState.INSUFFICIENT_PRIVILEGE,
-                new Change.AlterRole(new Role(ADMINISTRATOR_ID, "admin", false, true, null, List.of())));
+                new Change.AlterRole(
+                        new Role(ADMINISTRATOR_ID, "admin", false, true, null, List.of()),
+                        log.getState().findRole(ADMINISTRATOR_ID).orElseThrow()));
         assertThat(log.commit(new Change.SetOwner(TABLE_ID, userId))
                         .state()
                         .hasPrivilege(userId, TABLE_ID, Privilege.TRUNCATE))

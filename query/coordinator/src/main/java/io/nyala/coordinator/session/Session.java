@@ -266,6 +266,16 @@ public final class Session implements ClientSession {
         cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
     }
 
+    /** Throws if pinnedSnapshot grants this session anything that has been revoked in currentSnapshot. */
+    void checkPrivilegesUnchanged(MetadataSnapshot pinnedSnapshot, MetadataSnapshot currentSnapshot) {
+        if (pinnedSnapshot.getVersion() < currentSnapshot.getVersion()
+                && Revocations.hasLostPrivilege(roleId, pinnedSnapshot, currentSnapshot)) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent change of privileges");
+        }
+    }
+
     SessionFence getFence() {
         return fence;
     }

@@ -106,10 +106,14 @@ public final class StatementContext {
         if (scope != null) {
             return planner.apply(scope);
         }
+        CompletableFuture<MetadataSnapshot> fence =
+                session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
         MetadataSnapshot pinnedSnapshot = getTransaction().getPinnedSnapshot();
-        CompletableFuture<MetadataSnapshot> fence = pinnedSnapshot != null
-                ? CompletableFuture.completedFuture(pinnedSnapshot)
-                : session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
+        if (pinnedSnapshot != null) {
+            session.checkPrivilegesUnchanged(
+                    pinnedSnapshot, session.getCancellation().awaitResult(fence));
+            fence = CompletableFuture.completedFuture(pinnedSnapshot);
+        }
         updateInfo(_ -> {});
         MetadataSnapshot snapshot = fence.state() == Future.State.SUCCESS
                 ? fence.resultNow()

@@ -164,6 +164,7 @@ public final class Transaction {
             List<Long> committedWriteIds = List.copyOf(writeIds);
             writeIds.clear();
             changes.addAll(labels);
+            releaseColumnIds();
             result = Optional.of(metadata.commitChanges(changes, committedWriteIds, isSync));
         }
         settings.clearLocalValues();
@@ -173,6 +174,15 @@ public final class Transaction {
     void rollback() {
         discardWork(0, 0);
         settings.restoreState(initialSettings);
+    }
+
+    /** If no change can refer to the new columns, lets the catalog number them, so that concurrent additions succeed. */
+    private void releaseColumnIds() {
+        if (changes.stream().allMatch(Change.AddColumn.class::isInstance)) {
+            changes.replaceAll(change -> change instanceof Change.AddColumn add
+                    ? new Change.AddColumn(add.tableId(), 0, add.name(), add.type(), add.notNull())
+                    : change);
+        }
     }
 
     private void discardWork(int keptChangeCount, int keptWriteCount) {

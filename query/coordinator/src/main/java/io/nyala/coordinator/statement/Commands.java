@@ -9,7 +9,8 @@ public final class Commands {
 
     public static Command createCommand(Statement statement) {
         return switch (statement) {
-            case Statement.Select select -> new SelectCommand(select.query());
+            case Statement.Select select ->
+                SleepCommand.matchQuery(select.query()).orElseGet(() -> new SelectCommand(select.query()));
             case Statement.Insert insert -> new InsertCommand(insert);
             case Statement.Explain explain -> new ExplainCommand(explain);
             case Statement.CopyFrom copy -> new CopyFromCommand(copy);

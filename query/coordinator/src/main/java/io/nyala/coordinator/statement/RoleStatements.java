@@ -43,14 +43,7 @@ final class RoleStatements {
         if (role.id() != catalog.getRole().id() || options.canLogin() != null || options.isSuperuser() != null) {
             catalog.checkSuperuser("change anything but one's own password");
         }
-        Role changedRole = applyOptions(role, options);
-        if (role.id() == Role.ADMINISTRATOR_ID
-                && !(changedRole.superuser() && changedRole.canLogin() && changedRole.scramVerifier() != null)) {
-            throw new NyalaException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "role \"" + role.name() + "\" must remain a superuser that can log in");
-        }
-        context.addChange(new Change.AlterRole(changedRole));
+        context.addChange(new Change.AlterRole(applyOptions(role, options), role));
         return CommandResult.ofTag("ALTER ROLE");
     }
 

@@ -11,6 +11,7 @@ import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.Scope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.coordinator.setting.Setting;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import java.util.List;
@@ -57,7 +58,9 @@ final class SelectCommand implements Explainable {
     private Planned getPlanned(StatementContext context) {
         if (planned == null) {
             Function<Scope, Planned> planner = scope -> planQuery(context, scope);
-            planned = isListOfConstants() ? context.planUnfenced(planner) : context.planFenced(planner);
+            boolean needsFence = !isListOfConstants()
+                    || context.getSession().getSettings().getInteger(Setting.MIN_METADATA_VERSION) > 0;
+            planned = needsFence ? context.planFenced(planner) : context.planUnfenced(planner);
         }
         return planned;
     }
@@ -77,10 +80,22 @@ final class SelectCommand implements Explainable {
 
     /** Connection pools send such a query to check a connection. It reads no metadata, so it needs no fence. */
     private boolean isListOfConstants() {
-        return !query.hasClauses()
+        List<Query.SelectItem> items = getItemsIfOnlyClause(query);
+        return !items.isEmpty() && items.stream().allMatch(item -> item.expression() instanceof SqlExpression.Constant);
+    }
+
+    /** Returns the select list of a query that has no other clause, and otherwise an empty list. */
+    static List<Query.SelectItem> getItemsIfOnlyClause(Query query) {
+        if (!query.hasClauses()
                 && query.body() instanceof Query.SelectBlock block
-                && block.equals(new Query.SelectBlock(
-                        false, List.of(), block.items(), List.of(), null, List.of(), false, null, List.of()))
-                && block.items().stream().allMatch(item -> item.expression() instanceof SqlExpression.Constant);
+                && block.from().isEmpty()
+                && block.where() == null
+                && block.having() == null
+                && block.groupBy().isEmpty()
+                && block.distinctOn().isEmpty()
+                && block.windows().isEmpty()) {
+            return block.items();
+        }
+        return List.of();
     }
 }

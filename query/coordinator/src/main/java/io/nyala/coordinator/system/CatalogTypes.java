@@ -36,7 +36,7 @@ final class CatalogTypes {
     private static final int FIRST_FUNCTION_OID = 14_000;
 
     /** Drivers recognize types by the names of their input and output functions, which are all that regproc knows. */
-    private static final List<String> FUNCTION_NAMES = TYPES.stream()
+    static final List<String> FUNCTION_NAMES = TYPES.stream()
             .flatMap(type -> Stream.of("in", "out", "recv", "send").map(suffix -> getFunctionName(type, suffix)))
             .distinct()
             .toList();

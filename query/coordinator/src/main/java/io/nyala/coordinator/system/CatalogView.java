@@ -60,6 +60,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     @Override
     public @Nullable VirtualTable findTable(String schemaName, String tableName) {
+        if (!SystemSchema.mayContainTable(schemaName, tableName)) {
+            return null;
+        }
         return SystemTables.findTable(schemaName, tableName)
                 .map(table -> table.bindTo(this))
                 .orElse(null);
@@ -292,9 +295,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     private Optional<CatalogRelation> findInSchema(String schemaName, String name) {
-        return SystemTables.findRelation(schemaName, name)
-                .or(() -> snapshot.findRelation(schemaName, name)
-                        .map(relation -> CatalogRelation.of(snapshot, relation)));
+        return SystemSchema.mayContainTable(schemaName, name)
+                ? SystemTables.findRelation(schemaName, name)
+                : snapshot.findRelation(schemaName, name).map(relation -> CatalogRelation.of(snapshot, relation));
     }
 
     private boolean canUseSchema(Schema schema) {

@@ -59,12 +59,6 @@ final class PgEmptyTables {
 
     private static List<SystemTable<?>> defineOtherObjects() {
         return List.of(
-                ofEmpty(
-                        "pg_proc",
-                        "oid pronamespace proowner prolang provariadic prorettype oid, proname name, "
-                                + "prokind provolatile proparallel char, prosecdef proleakproof proisstrict proretset bool, "
-                                + "procost prorows float4, pronargs pronargdefaults int2, proargtypes proallargtypes oid[], "
-                                + "proargmodes char[], proargnames proconfig proacl text[], proargdefaults prosrc probin text"),
                 ofEmpty("pg_aggregate", "aggfnoid aggtransfn aggfinalfn regproc, aggkind char, aggtranstype oid"),
                 ofEmpty("pg_language", "oid lanowner oid, lanname name, lanispl lanpltrusted bool"),
                 ofEmpty("pg_cast", "oid castsource casttarget castfunc oid, castcontext castmethod char"),
@@ -86,7 +80,6 @@ final class PgEmptyTables {
                 ofEmpty(
                         "pg_matviews",
                         "schemaname matviewname matviewowner tablespace name, hasindexes ispopulated bool, definition text"),
-                ofEmpty("pg_tablespace", "oid spcowner oid, spcname name, spcacl spcoptions text[]"),
                 ofEmpty(
                         "pg_extension",
                         "oid extowner extnamespace oid, extname name, extrelocatable bool, extversion text, extconfig oid[]"),

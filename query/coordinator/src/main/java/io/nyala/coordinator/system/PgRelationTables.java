@@ -32,6 +32,7 @@ final class PgRelationTables {
                 defineClass(),
                 defineAttribute(),
                 defineType(),
+                defineFunctions(),
                 defineTablesView(),
                 defineViewsView(),
                 defineTableStatistics("pg_stat_user_tables"),
@@ -159,6 +160,26 @@ final class PgRelationTables {
                 .addConstants("typalign char", "i")
                 .addConstants("typstorage char", "p")
                 .addNulls("typdefault typdefaultbin text, typacl text[]");
+    }
+
+    /** Lists only the functions that pg_type refers to. */
+    private static SystemTable<String> defineFunctions() {
+        return SystemTable.ofSmall("pg_proc", _ -> CatalogTypes.FUNCTION_NAMES.stream())
+                .addColumns(
+                        "oid oid", name -> CatalogTypes.findFunctionOid(name).orElseThrow())
+                .addColumns("proname name, prosrc text", name -> name)
+                .addConstants(
+                        "pronamespace oid", SystemSchema.PG_CATALOG.toSchema().id())
+                .addConstants("proowner oid", Role.ADMINISTRATOR_ID)
+                .addConstants("prolang provariadic prorettype oid, pronargs pronargdefaults int2", 0)
+                .addConstants("proargtypes oid[]", List.of())
+                .addConstants("prokind char", "f")
+                .addConstants("provolatile char", "i")
+                .addConstants("proparallel char", "s")
+                .addConstants("prosecdef proleakproof proretset bool", false)
+                .addConstants("proisstrict bool", true)
+                .addNulls(
+                        "procost prorows float4, proallargtypes oid[], proargmodes char[], proargnames proconfig proacl text[], proargdefaults probin text");
     }
 
     private static SystemTable<CatalogRelation> defineTablesView() {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** The relations of pg_catalog that describe the database, its roles and its settings. None shows a password. */
 final class PgServerTables {
     private static final int DATABASE_OID = 5;
+    private static final int TABLESPACE_OID = 1663;
     private static final int UTF8_ENCODING = 6;
 
     private record Membership(int groupId, int memberId) {}
@@ -25,6 +26,7 @@ final class PgServerTables {
     static List<SystemTable<?>> defineTables() {
         return List.of(
                 defineDatabase(),
+                defineTablespace(),
                 defineRoles(),
                 defineUser(),
                 defineMembers(),
@@ -45,10 +47,18 @@ final class PgServerTables {
                 .addConstants("datistemplate bool", false)
                 .addConstants("datallowconn bool", true)
                 .addConstants("datconnlimit int4", -1)
-                .addConstants("dattablespace oid", 0)
+                .addConstants("dattablespace oid", TABLESPACE_OID)
                 .addConstants("datcollate text", Setting.LC_COLLATE.getDefaultValue())
                 .addConstants("datctype text", Setting.LC_CTYPE.getDefaultValue())
                 .addNulls("daticulocale datcollversion text, datacl text[]");
+    }
+
+    private static SystemTable<String> defineTablespace() {
+        return SystemTable.ofSmall("pg_tablespace", _ -> Stream.of("pg_default"))
+                .addConstants("oid oid", TABLESPACE_OID)
+                .addColumns("spcname name", name -> name)
+                .addConstants("spcowner oid", Role.ADMINISTRATOR_ID)
+                .addNulls("spcacl spcoptions text[]");
     }
 
     private static SystemTable<Role> defineRoles() {

@@ -25,6 +25,13 @@ public enum SystemSchema {
                 .findFirst();
     }
 
+    /** Rules out the names of stored relations without loading the definitions of the system tables. */
+    static boolean mayContainTable(String schemaName, String tableName) {
+        return schemaName.equals(PG_CATALOG.sqlName)
+                ? tableName.startsWith("pg_")
+                : schemaName.equals(INFORMATION_SCHEMA.sqlName) || schemaName.equals(SYSTEM.sqlName);
+    }
+
     Schema toSchema() {
         return new Schema(oid, sqlName, Role.ADMINISTRATOR_ID);
     }

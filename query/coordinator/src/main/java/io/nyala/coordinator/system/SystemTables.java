@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The registry of all system tables. It is built when a statement first names a relation. */
+/** The registry of all system tables. It is built when a statement first names one of them. */
 final class SystemTables {
     private static final int FIRST_OID = 12_000;
 

@@ -125,6 +125,25 @@ class DefinitionTest extends ClientTestBase {
     }
 
     @Test
+    void createTableAsWidensComputedNumericsOnly() throws SQLException {
+        execute(
+                "CREATE TABLE t AS SELECT 1.5 AS computed, 1.5::numeric(4,2) AS declared",
+                "INSERT INTO t VALUES (12345.5, 1)");
+
+        assertThat(query("DESCRIBE t")).containsExactly("computed|numeric(18,1)|t|f", "declared|numeric(4,2)|t|f");
+    }
+
+    @Test
+    void concurrentColumnAdditionsBothSucceed() throws SQLException {
+        execute("CREATE TABLE t (a int)", "BEGIN", "ALTER TABLE t ADD COLUMN b int");
+        cluster.executeSql(1, "ALTER TABLE " + schemaName + ".t ADD COLUMN c int");
+
+        execute("COMMIT");
+
+        assertThat(query("DESCRIBE t")).extracting(row -> row.charAt(0)).containsExactly('a', 'c', 'b');
+    }
+
+    @Test
     void explainRunsTheStatementOnlyWithAnalyze() throws SQLException {
         execute("CREATE TABLE t (n int)", "EXPLAIN INSERT INTO t VALUES (1)");
 

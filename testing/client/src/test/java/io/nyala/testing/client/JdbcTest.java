@@ -143,7 +143,8 @@ class JdbcTest extends ClientTestBase {
         }
         execute("SET statement_timeout = '200ms'");
         assertFails(LONG_QUERY, "57014").hasMessageContaining("statement timeout");
-        execute("RESET statement_timeout");
+        assertFails("SELECT pg_sleep(3600)", "57014");
+        execute("RESET statement_timeout", "SELECT pg_sleep(0.001)");
 
         assertThat(query("SELECT 1")).containsExactly("1");
     }

@@ -145,6 +145,18 @@ class PrivilegeTest extends ClientTestBase {
     }
 
     @Test
+    void openTransactionNeitherKeepsNorRestoresRevokedPrivileges() throws SQLException {
+        execute("ALTER ROLE " + userName + " SUPERUSER");
+        query(user, "BEGIN; ALTER ROLE " + userName + " PASSWORD 'changed'");
+        execute("ALTER ROLE " + userName + " NOSUPERUSER", "GRANT SELECT ON t TO " + userName);
+        assertFails(user, "COMMIT", "40001");
+
+        query(user, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t");
+        execute("REVOKE SELECT ON t FROM " + userName);
+        assertFails(user, "SELECT * FROM t", "40001");
+    }
+
+    @Test
     void droppedUserLosesItsSession() throws SQLException {
         execute("REVOKE ALL ON SCHEMA " + schemaName + " FROM " + userName, "DROP USER " + userName);
 

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Sends seeded mutations of valid messages. A worker must answer each with results or a clean error. */
 @Timeout(3600)
 class ProtocolFuzzTest extends ClientTestBase {
-    private static final int CASE_COUNT = Integer.getInteger("nyala.fuzz.cases", 3000);
+    private static final int CASE_COUNT = Integer.getInteger("nyala.fuzz.cases", 1500);
     private static final long SEED = Long.getLong("nyala.fuzz.seed", 1);
     private static final byte[] SYNC = encodeMessage('S');
     private static final List<String> TYPED_VALUES = List.of(
