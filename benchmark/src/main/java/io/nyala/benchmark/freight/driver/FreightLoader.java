@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates the freight tables and registers their files with ALTER TABLE ... IMPORT FILES. */
 public final class FreightLoader {
     private static final int SESSION_COUNT = 16;
+    private static final int MAX_ATTEMPT_COUNT = 5;
     /** On one machine the import trees of all cold tables would take 6 million directories, so they go in groups. */
     private static final int TABLES_PER_GROUP = 200;
 
@@ -76,11 +78,10 @@ public final class FreightLoader {
                     try (Connection connection =
                                     BenchmarkCluster.openConnection(urls.get(index * urls.size() / SESSION_COUNT));
                             Statement statement = connection.createStatement()) {
+
+                        statement.execute("SET sync_mode = off");
                         for (TableSpec table = pendingTables.poll(); table != null; table = pendingTables.poll()) {
-                            statement.execute("DROP TABLE IF EXISTS " + table.name());
-                            statement.execute(table.formatCreateStatement());
-                            statement.execute(
-                                    "ALTER TABLE %s IMPORT FILES FROM '%s'".formatted(table.name(), table.name()));
+                            importTable(statement, table);
                         }
                     }
                     return null;
@@ -93,6 +94,22 @@ public final class FreightLoader {
         }
         System.out.printf(
                 "Imported %d tables in %.1f s%n", tables.size(), (double) (System.nanoTime() - startNanos) / 1e9);
+    }
+
+    /** The statements replace the table, so they can be repeated when an overloaded machine leaves an outcome unknown. */
+    private static void importTable(Statement statement, TableSpec table) throws SQLException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                statement.execute("DROP TABLE IF EXISTS %s; %s; ALTER TABLE %s IMPORT FILES FROM '%s'"
+                        .formatted(table.name(), table.formatCreateStatement(), table.name(), table.name()));
+                return;
+            } catch (SQLException e) {
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                System.out.println("Importing " + table.name() + " again: " + e.getMessage());
+            }
+        }
     }
 
     private static void deleteTree(Path root) {

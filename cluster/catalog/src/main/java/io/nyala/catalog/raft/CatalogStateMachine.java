@@ -7,6 +7,7 @@ import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.proto.CommitResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,9 @@ final class CatalogStateMachine extends BaseStateMachine {
     /** Bulk commits fill the log and the heap long before they reach the entry count. */
     private static final long SNAPSHOT_LOG_BYTES = 64 << 20;
 
+    /** Replaying an entry costs about as much as loading this many bytes of a snapshot. */
+    private static final long ENTRY_OVERHEAD_BYTES = 8 << 10;
+
     private final CatalogStore store;
     private final int snapshotEntryCount;
     private final Executor backgroundExecutor;
@@ -45,6 +49,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile CompletableFuture<Void> runningSnapshot = CompletableFuture.completedFuture(null);
     private long unsavedEntryCount;
     private long unsavedBytes;
+    private volatile long lastSnapshotBytes;
 
     CatalogStateMachine(
             CatalogStore store,
@@ -106,8 +111,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         unsavedEntryCount++;
         unsavedBytes += data.size();
-        if ((unsavedEntryCount >= snapshotEntryCount || unsavedBytes >= SNAPSHOT_LOG_BYTES)
-                && runningSnapshot.isDone()) {
+        if (isSnapshotDue() && runningSnapshot.isDone()) {
             startSnapshot(TermIndex.valueOf(entry));
         }
         return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(response.toByteArray())));
@@ -148,6 +152,12 @@ final class CatalogStateMachine extends BaseStateMachine {
         runningSnapshot.join();
     }
 
+    /** A large state is saved less often, so that the work of saving stays proportional to the work of applying. */
+    private boolean isSnapshotDue() {
+        return (unsavedEntryCount >= snapshotEntryCount || unsavedBytes >= SNAPSHOT_LOG_BYTES)
+                && unsavedBytes + unsavedEntryCount * ENTRY_OVERHEAD_BYTES >= lastSnapshotBytes;
+    }
+
     private void startSnapshot(TermIndex position) {
         CatalogImage image = store.findImage();
         if (image == null) {
@@ -161,6 +171,7 @@ final class CatalogStateMachine extends BaseStateMachine {
                 () -> {
                     try {
                         image.writeImage(file);
+                        lastSnapshotBytes = Files.size(file);
                         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(
                                 new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())), position));
                         snapshotListener.run();

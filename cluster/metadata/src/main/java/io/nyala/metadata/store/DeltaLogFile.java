@@ -1,43 +1,41 @@
 package io.nyala.metadata.store;
 
 import com.google.protobuf.ByteString;
-import io.nyala.common.DurableFiles;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.state.Delta;
 import java.io.Closeable;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.zip.CRC32C;
 
-/** An append-only file of deltas: a magic number, the format version, and then length, CRC32C and bytes per delta. */
+/** An append-only file of deltas: a magic number, the format version, and then records of length, CRC32C and content. A record holds one delta and its external manifests. */
 final class DeltaLogFile implements Closeable {
     private static final int MAGIC = 0x4E594C47;
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 8;
     private static final int RECORD_HEADER_BYTES = 8;
 
-    private final FileChannel channel;
+    private final FileOutputStream output;
 
     DeltaLogFile(Path path) throws IOException {
-        Files.write(
-                path,
-                ByteBuffer.allocate(HEADER_BYTES)
-                        .putInt(MAGIC)
-                        .putInt(FORMAT_VERSION)
-                        .array());
-        DurableFiles.syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
-        channel = FileChannel.open(path, StandardOpenOption.APPEND);
+        output = new FileOutputStream(path.toFile());
+        output.write(ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(MAGIC)
+                .putInt(FORMAT_VERSION)
+                .array());
     }
 
     /** Returns the deltas up to the first incomplete or corrupt one, which a crash may have left. */
-    static List<ByteString> readDeltas(Path path) throws IOException {
+    static List<Delta> readDeltas(Path path) throws IOException {
         ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
-        List<ByteString> deltas = new ArrayList<>();
+        List<Delta> deltas = new ArrayList<>();
         if (content.remaining() < HEADER_BYTES || content.getInt() != MAGIC || content.getInt() != FORMAT_VERSION) {
             return deltas;
         }
@@ -47,39 +45,46 @@ final class DeltaLogFile implements Closeable {
             if (length <= 0 || length > content.remaining()) {
                 break;
             }
-            ByteString delta = ByteString.copyFrom(content, length);
-            if (computeChecksum(delta) != checksum) {
+            ByteString record = ByteString.copyFrom(content, length);
+            if (computeChecksum(record) != checksum) {
                 break;
             }
-            deltas.add(delta);
+            BinaryReader reader = new BinaryReader(record);
+            deltas.add(new Delta(reader.readBytes(), reader.readList(() -> new Blob(reader.readBytes()))));
         }
         return deltas;
     }
 
     /** Writes all deltas with one system call. */
-    void appendDeltas(List<ByteString> deltas) throws IOException {
-        ByteBuffer records = ByteBuffer.allocate(deltas.stream()
-                .mapToInt(delta -> RECORD_HEADER_BYTES + delta.size())
+    void appendDeltas(List<Delta> deltas) throws IOException {
+        List<ByteString> records = deltas.stream()
+                .map(delta -> new BinaryWriter()
+                        .writeFields(
+                                delta.bytes(),
+                                delta.externalBlobs().stream()
+                                        .map(Blob::getBytes)
+                                        .toList())
+                        .toBytes())
+                .toList();
+        ByteBuffer content = ByteBuffer.allocate(records.stream()
+                .mapToInt(record -> RECORD_HEADER_BYTES + record.size())
                 .sum());
-        deltas.forEach(delta -> delta.copyTo(records.putInt(delta.size()).putInt(computeChecksum(delta))));
-        records.flip();
-        while (records.hasRemaining()) {
-            channel.write(records);
-        }
+        records.forEach(record -> record.copyTo(content.putInt(record.size()).putInt(computeChecksum(record))));
+        output.write(content.array());
     }
 
     void sync() throws IOException {
-        channel.force(false);
+        output.getChannel().force(false);
     }
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        output.close();
     }
 
-    private static int computeChecksum(ByteString delta) {
+    private static int computeChecksum(ByteString record) {
         CRC32C checksum = new CRC32C();
-        checksum.update(delta.asReadOnlyByteBuffer());
+        record.asReadOnlyByteBufferList().forEach(checksum::update);
         return (int) checksum.getValue();
     }
 }

@@ -10,6 +10,7 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A directory with a checkpoint (the root of one state), the packs with its blobs, and logs of the later deltas.
- * Applying a delta is one append. Checkpoints are written in the background, at a log size that differs from worker to
- * worker so that the witnesses do not all write at once.
+ * Applying a delta is one append. Checkpoints are written in the background, at a log size that grows with the root and differs
+ * from worker to worker, so that the witnesses do not all write at once.
  */
 public final class FileReplicaStorage implements ReplicaStorage {
     private static final Logger LOG = LoggerFactory.getLogger(FileReplicaStorage.class);
@@ -40,11 +41,12 @@ public final class FileReplicaStorage implements ReplicaStorage {
     private final Path checkpointPath;
     private final Executor checkpointExecutor;
     private final PackDirectory packs;
-    private final long checkpointLogBytes =
-            ThreadLocalRandom.current().nextLong(MIN_CHECKPOINT_LOG_BYTES, 2L * MIN_CHECKPOINT_LOG_BYTES);
+    private final double checkpointFactor = ThreadLocalRandom.current().nextDouble(1, 2);
+    private volatile int rootBytes;
     private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
     private @Nullable DeltaLogFile log;
     private long logNumber;
+    private long syncedLogNumber;
     private long logBytes;
 
     public FileReplicaStorage(Path directory, Executor checkpointExecutor) {
@@ -62,37 +64,33 @@ public final class FileReplicaStorage implements ReplicaStorage {
         MetadataState state = readCheckpoint(blobs);
         for (Map.Entry<Long, Path> file : listNumberedFiles(directory, "log-").entrySet()) {
             logNumber = file.getKey();
-            DurableFiles.syncPath(file.getValue());
-            for (ByteString delta : DeltaLogFile.readDeltas(file.getValue())) {
+
+            for (Delta entry : DeltaLogFile.readDeltas(file.getValue())) {
+                ByteString delta = entry.bytes();
                 // The hash chain skips deltas that the checkpoint covers, and all that follow a gap.
-                if (Delta.readPreviousHash(delta) == state.getChainHash()
-                        && blobs.keySet().containsAll(Delta.readBlobIds(delta))) {
-                    MetadataEditor.Result result = MetadataEditor.applyDelta(state, delta, blobs);
+                if (Delta.readPreviousHash(delta) == state.getChainHash()) {
+                    MetadataEditor.Result result =
+                            MetadataEditor.applyDelta(state, delta, Blob.indexBlobs(entry.externalBlobs()));
                     replayListener.accept(result);
                     state = result.state();
                 }
-                logBytes += delta.size() + REPLAY_OVERHEAD_BYTES;
+                logBytes += getReplayCost(entry);
             }
         }
+        syncLog();
         return state;
     }
 
     @Override
     public void appendVersions(List<MetadataEditor.Result> versions) throws IOException {
-        packs.writePack(versions.stream()
-                .flatMap(version -> version.delta().externalBlobs().stream())
-                .toList());
-        List<ByteString> deltas =
-                versions.stream().map(version -> version.delta().bytes()).toList();
+        List<Delta> deltas = versions.stream().map(MetadataEditor.Result::delta).toList();
         if (log == null) {
             log = new DeltaLogFile(directory.resolve("log-" + ++logNumber));
         }
         log.appendDeltas(deltas);
-        logBytes += deltas.stream()
-                .mapToLong(delta -> delta.size() + REPLAY_OVERHEAD_BYTES)
-                .sum();
-        if (logBytes >= checkpointLogBytes && runningCheckpoint.isDone()) {
-            syncLog();
+        logBytes += deltas.stream().mapToLong(FileReplicaStorage::getReplayCost).sum();
+        if (logBytes >= checkpointFactor * Math.max(MIN_CHECKPOINT_LOG_BYTES, rootBytes)
+                && runningCheckpoint.isDone()) {
             close();
             startCheckpoint(versions.getLast().state());
         }
@@ -100,7 +98,20 @@ public final class FileReplicaStorage implements ReplicaStorage {
 
     @Override
     public void syncLog() throws IOException {
-        if (log != null) {
+        if (syncedLogNumber < logNumber) {
+            // Earlier logs count until a checkpoint has replaced them.
+            for (Path file : listNumberedFiles(directory, "log-")
+                    .tailMap(syncedLogNumber, true)
+                    .values()) {
+                try {
+                    DurableFiles.syncPath(file);
+                } catch (NoSuchFileException _) {
+                    LOG.debug("A checkpoint has just replaced {}", file);
+                }
+            }
+            DurableFiles.syncPath(directory);
+            syncedLogNumber = logNumber;
+        } else if (log != null) {
             log.sync();
         }
     }
@@ -121,6 +132,8 @@ public final class FileReplicaStorage implements ReplicaStorage {
     @Override
     public void close() throws IOException {
         runningCheckpoint.join();
+        // The next syncLog opens this log again by its name.
+        syncedLogNumber = Math.min(syncedLogNumber, logNumber - 1);
         DeltaLogFile closedLog = log;
         log = null;
         if (closedLog != null) {
@@ -138,6 +151,12 @@ public final class FileReplicaStorage implements ReplicaStorage {
         return filesByNumber;
     }
 
+    private static long getReplayCost(Delta delta) {
+        return REPLAY_OVERHEAD_BYTES
+                + delta.bytes().size()
+                + delta.externalBlobs().stream().mapToLong(Blob::getSizeBytes).sum();
+    }
+
     private MetadataState readCheckpoint(Map<BlobId, Blob> blobs) {
         if (!Files.exists(checkpointPath)) {
             return MetadataState.INITIAL;
@@ -148,6 +167,7 @@ public final class FileReplicaStorage implements ReplicaStorage {
             if (!blobs.keySet().containsAll(StateCodec.readBlobIds(root))) {
                 throw new IOException(checkpointPath + " refers to a missing pack file");
             }
+            rootBytes = root.size();
             return StateCodec.decodeRoot(root, blobs);
         } catch (IOException e) {
             LOG.warn("Ignoring the metadata checkpoint, whose content will be fetched again: {}", e.getMessage());
@@ -176,7 +196,9 @@ public final class FileReplicaStorage implements ReplicaStorage {
     private void writeCheckpoint(MetadataState state, List<PackFile> candidatePacks, long lastCoveredLogNumber)
             throws IOException {
         List<PackFile> obsoletePacks = packs.storeState(state, candidatePacks);
-        PackFile.write(checkpointPath, List.of(new Blob(StateCodec.encodeRoot(state))));
+        Blob root = new Blob(StateCodec.encodeRoot(state));
+        rootBytes = root.getSizeBytes();
+        PackFile.write(checkpointPath, List.of(root));
         packs.deletePacks(obsoletePacks);
         for (Path coveredLog : listNumberedFiles(directory, "log-")
                 .headMap(lastCoveredLogNumber, true)

@@ -54,6 +54,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration LOCAL_APPLY_TIMEOUT = Duration.ofSeconds(1);
+    private static final int BACKGROUND_THREAD_COUNT = 3;
     private static final int OBJECT_ID_BLOCK_SIZE = 64;
     private static final int MAX_COMMIT_BYTES = 30 << 20;
 
@@ -100,16 +101,9 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     /** Loads the local replica and returns. It needs no other node. */
     public static WorkerMetadataService start(
             MetadataConfig config, RpcTransport transport, MembershipService membership) throws IOException {
-        ThreadPoolExecutor applyExecutor = new ThreadPoolExecutor(
-                1,
-                1,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("metadata-apply").daemon().factory());
-        applyExecutor.allowCoreThreadTimeOut(true);
-        Executor backgroundExecutor =
-                task -> Thread.ofVirtual().name("metadata-background").start(task);
+        Executor applyExecutor = createExecutor("metadata-apply", 1);
+        // Platform threads, since on one processor a virtual thread would wait behind the file work of other modules.
+        Executor backgroundExecutor = createExecutor("metadata-background", BACKGROUND_THREAD_COUNT);
         ReplicaStorage storage = new FileReplicaStorage(config.dataDirectory(), backgroundExecutor);
         return start(
                 config.catalogAddresses(),
@@ -236,6 +230,19 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         synchronizer.close();
         Futures.awaitResult(CompletableFuture.runAsync(() -> {}, runtime.applyExecutor()));
         runtime.storage().close();
+    }
+
+    /** Its threads end when idle, so it needs no shutdown. */
+    private static Executor createExecutor(String name, int threadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                20,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name).daemon().factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 
     private void startComponents() {

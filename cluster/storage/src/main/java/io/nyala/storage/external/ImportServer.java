@@ -34,7 +34,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -139,11 +138,11 @@ public final class ImportServer {
         WriteLayout layout = ImportMessages.decodeLayout(request);
         long writeId = FileIds.getWriteId(request.getLinks(0).getFileId());
         ImportMessages.ResponseBuilder response = new ImportMessages.ResponseBuilder();
-        Set<Inode> syncedInodes = ConcurrentHashMap.newKeySet();
+
         try {
             runInParallel(request.getLinksList(), client, (link, _) -> {
                 try {
-                    Inode inode = linkFile(link, writeId, syncedInodes);
+                    Inode inode = linkFile(link, writeId);
                     if (link.getShouldInspect()) {
                         response.addFile(link, inspectFile(directory.getPath(link.getFileId()), inode, layout));
                     }
@@ -158,7 +157,7 @@ public final class ImportServer {
         }
     }
 
-    private Inode linkFile(ImportLink link, long writeId, Set<Inode> syncedInodes) throws IOException {
+    private Inode linkFile(ImportLink link, long writeId) throws IOException {
         ImportEntry entry = link.getEntry();
         Path path = directory.getPath(link.getFileId());
         directory.linkFile(link.getFileId(), importDirectory.resolve(entry.getPath()));
@@ -175,9 +174,7 @@ public final class ImportServer {
                 || !actual.matchesFile(new FileIdentity(link.getFileId(), entry.getSizeBytes(), entry.getChecksum()))) {
             throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "it changed during the import");
         }
-        if (syncedInodes.add(inode)) {
-            DurableFiles.syncPath(path);
-        }
+
         ChecksumFiles.saveChecksums(path, actual);
         return inode;
     }
@@ -197,6 +194,8 @@ public final class ImportServer {
     private BlockChecksums getChecksums(Path path, Inode inode) throws IOException {
         BlockChecksums value = checksums.getIfPresent(inode);
         if (value == null) {
+            // Before the link, which dirties the inode, this costs no journal commit for a file that is on the disk.
+            DurableFiles.syncPath(path);
             value = ChecksumFiles.computeChecksums(path);
             checksums.put(inode, value);
         }
