@@ -17,7 +17,12 @@ public final class ChannelInput implements ParquetInput {
     private final long sizeBytes;
 
     public ChannelInput(Path path) throws IOException {
-        channel = FileChannel.open(path);
+        this(FileChannel.open(path));
+    }
+
+    /** Takes over channel. */
+    public ChannelInput(FileChannel channel) throws IOException {
+        this.channel = channel;
         sizeBytes = channel.size();
     }
 

@@ -8,12 +8,18 @@ import io.nyala.parquet.footer.FileSchema;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Pairs the columns of a file with those of a table by name: exactly if possible, and otherwise in any letter case. */
+/** Pairs the columns of a file with those of a table by name: exactly if possible, and otherwise by normalizeName. */
 public final class ColumnMatcher {
     private ColumnMatcher() {}
+
+    /** Returns name in lower case, with an underscore for each inner space: the name of an inferred column. */
+    public static String normalizeName(String name) {
+        return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+    }
 
     /** Returns, in the order of columns, the index in names of each column that has a match. */
     public static Map<Column, Integer> matchNames(List<String> names, List<Column> columns) {
@@ -61,7 +67,7 @@ public final class ColumnMatcher {
     }
 
     private static boolean isLooseMatch(String name, Column column, List<Column> columns) {
-        return name.equalsIgnoreCase(column.name())
+        return normalizeName(name).equals(normalizeName(column.name()))
                 && columns.stream().noneMatch(other -> other.name().equals(name));
     }
 }

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.copy.CopyOptions;
 import io.nyala.coordinator.copy.CopyReader;
+import io.nyala.coordinator.copy.ParquetUploadReader;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Scope;
@@ -14,9 +15,11 @@ import io.nyala.metadata.Column;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.Statement;
+import io.nyala.vector.Batch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,23 +35,54 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
         Scope scope = context.getScope();
         TableMetadata table = scope.catalog().getTable(copy.table());
         scope.catalog().checkPrivilege(table, Privilege.INSERT);
-        List<Column> columns = getInputColumns(table);
-        CopyOptions options = CopyOptions.parseOptions(
-                copy.options(), true, columns.stream().map(Column::name).toList());
         TableWriter writer = new TableWriter(context, table);
         WriteResult result;
-        try (InputStream input = context.getSession().getChannel().beginCopyInput(options.isBinary(), columns.size())) {
-            CopyReader reader = new CopyReader(input, options, table, columns, scope.evaluationContext());
-            result = writer.runWrite(
-                            writer.planWrite(scope, () -> reader, ESTIMATED_ROW_COUNT),
-                            context.getRunOptions(false, false))
-                    .files();
+        try {
+            result = ParquetUploadReader.acceptsStatement(copy.options(), copy.columnNames())
+                    ? writeParquetInput(context, writer, table)
+                    : writeRowInput(context, writer, table);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         context.getTransaction().labelWrite(table);
         writer.appendFiles(result);
         return CommandResult.ofTag("COPY " + result.getRowCount());
+    }
+
+    private WriteResult writeRowInput(StatementContext context, TableWriter writer, TableMetadata table)
+            throws IOException {
+        List<Column> columns = getInputColumns(table);
+        CopyOptions options = CopyOptions.parseOptions(
+                copy.options(), true, columns.stream().map(Column::name).toList());
+        try (InputStream input = context.getSession().getChannel().beginCopyInput(options.isBinary(), columns.size())) {
+            return writeBatches(
+                    context,
+                    writer,
+                    new CopyReader(
+                            input, options, table, columns, context.getScope().evaluationContext()));
+        }
+    }
+
+    private WriteResult writeParquetInput(StatementContext context, TableWriter writer, TableMetadata table)
+            throws IOException {
+        try (InputStream input = context.getSession()
+                        .getChannel()
+                        .beginCopyInput(true, table.getColumns().size());
+                ParquetUploadReader reader = new ParquetUploadReader(
+                        input,
+                        copy.options(),
+                        table.getColumns(),
+                        context.getSession().getServices().fileStore(),
+                        context.getScope().evaluationContext())) {
+            return writeBatches(context, writer, reader);
+        }
+    }
+
+    private static WriteResult writeBatches(StatementContext context, TableWriter writer, Iterator<Batch> batches) {
+        return writer.runWrite(
+                        writer.planWrite(context.getScope(), () -> batches, ESTIMATED_ROW_COUNT),
+                        context.getRunOptions(false, false))
+                .files();
     }
 
     private List<Column> getInputColumns(TableMetadata table) {

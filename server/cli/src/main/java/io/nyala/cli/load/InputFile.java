@@ -1,0 +1,66 @@
+package io.nyala.cli.load;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.parquet.ChannelInput;
+import io.nyala.parquet.footer.FileSchema;
+import io.nyala.parquet.footer.FooterParser;
+import io.nyala.storage.StorageErrors;
+import io.nyala.storage.external.SourceTree;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file to load.
+ *
+ * @param name the path as the user would write it, with slashes; its column=value directories apply
+ * @param parquetSchema null for a CSV file
+ */
+record InputFile(
+        Path path, String name, long sizeBytes, @Nullable FileSchema parquetSchema) {
+    private static final String PARQUET_MAGIC = "PAR1";
+
+    static List<InputFile> listFiles(Path root) throws IOException {
+        if (!Files.exists(root)) {
+            throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + root + "\" does not exist");
+        }
+        List<InputFile> files = new ArrayList<>();
+        for (SourceTree.SourceFile file : SourceTree.listFiles(root, Set.of(FileVisitOption.FOLLOW_LINKS))) {
+            String name = StreamSupport.stream(file.path().normalize().spliterator(), false)
+                    .map(Path::toString)
+                    .collect(Collectors.joining("/", root.isAbsolute() ? "/" : "", ""));
+            try {
+                files.add(new InputFile(file.path(), name, file.attributes().size(), readParquetSchema(file.path())));
+            } catch (IOException | NyalaException e) {
+                throw StorageErrors.addFileName(name, e);
+            }
+        }
+        if (files.isEmpty()) {
+            throw new NyalaException(SqlState.UNDEFINED_FILE, "directory \"" + root + "\" has no data files");
+        }
+        return files;
+    }
+
+    private static @Nullable FileSchema readParquetSchema(Path path) throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            String magic = new String(input.readNBytes(PARQUET_MAGIC.length()), StandardCharsets.ISO_8859_1);
+            boolean hasCsvName = path.toString().matches("(?is).*\\.(csv|tsv|txt)");
+            if (!path.toString().endsWith(".parquet") && (hasCsvName || !magic.equals(PARQUET_MAGIC))) {
+                return null;
+            }
+        }
+        try (ChannelInput input = new ChannelInput(path)) {
+            return FooterParser.readFooter(input).schema();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.nyala.cli.load;
+
+import io.nyala.cli.load.CsvValues.Notation;
+import io.nyala.vector.DataType;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Finds the narrowest type that holds every value of a CSV column or a directory level without changing one. */
+final class TextTypeInference {
+    private static final String DATE_SYNTAX = "\\d{4}([-/])\\d{1,2}\\1\\d{1,2}";
+    private static final String TIME_SYNTAX = "\\d{1,2}:\\d{2}(:\\d{2}(\\.\\d+)?)?";
+
+    /** In order of preference. A leading zero marks a code, which must stay text. */
+    private enum Syntax {
+        BOOLEAN("(?i)true|false", DataType.BOOLEAN),
+        INTEGER("[-+]?(0|[1-9]\\d{0,17})", DataType.BIGINT),
+        DECIMAL("[-+]?((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)", DataType.NUMERIC),
+        FLOAT("(?i)[-+]?(((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)(e[-+]?\\d{1,3})?|nan|inf|infinity)", DataType.DOUBLE),
+        DATE(DATE_SYNTAX, DataType.DATE),
+        TIMESTAMP(DATE_SYNTAX + "([ T]" + TIME_SYNTAX + ")?", DataType.TIMESTAMP),
+        TIMESTAMPTZ(DATE_SYNTAX + "[ T]" + TIME_SYNTAX + " ?(Z|UTC|[-+]\\d{2}(:?\\d{2})?)", DataType.TIMESTAMPTZ),
+        TIME(TIME_SYNTAX, DataType.TIME);
+
+        final Pattern pattern;
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        final DataType type;
+
+        Syntax(String regularExpression, DataType type) {
+            this.pattern = Pattern.compile(regularExpression);
+            this.type = type;
+        }
+    }
+
+    private final Set<Syntax> candidates = EnumSet.allOf(Syntax.class);
+    private boolean hasValue;
+    private int integerDigitCount;
+    private int scale;
+
+    void addValue(String text) {
+        hasValue = true;
+        boolean isInteger = candidates.contains(Syntax.INTEGER)
+                && Syntax.INTEGER.pattern.matcher(text).matches();
+        if (isInteger) {
+            candidates.retainAll(EnumSet.of(Syntax.INTEGER, Syntax.DECIMAL, Syntax.FLOAT));
+        } else {
+            candidates.removeIf(syntax -> !syntax.pattern.matcher(text).matches());
+        }
+        int point = text.indexOf('.');
+        integerDigitCount = Math.max(integerDigitCount, point < 0 ? text.length() : point);
+        scale = Math.max(scale, point < 0 ? 0 : text.length() - point - 1);
+    }
+
+    /** Adds a CSV field, in the regional notations that options allow. */
+    void addField(String field, CsvOptions options) {
+        Notation notation = Notation.OTHER;
+        if (options.hasDecimalComma && CsvValues.isCommaNumber(field)) {
+            notation = Notation.NUMBER;
+        } else if (options.dateOrder != null && CsvValues.isYearLastDate(field)) {
+            notation = Notation.DATE;
+        } else if (options.hasDecimalComma && field.contains(".")) {
+            candidates.removeAll(EnumSet.of(Syntax.DECIMAL, Syntax.FLOAT));
+        }
+        String text = new CsvValues(options).normalizeValue(field, notation);
+        if (text != null) {
+            addValue(text);
+        }
+    }
+
+    DataType getType() {
+        if (!hasValue || candidates.isEmpty()) {
+            return DataType.TEXT;
+        }
+        Syntax syntax = candidates.iterator().next();
+        int precision = integerDigitCount + scale;
+        if (syntax != Syntax.DECIMAL || precision > DataType.MAX_PRECISION) {
+            return syntax.type;
+        }
+        return DataType.ofNumeric(
+                precision <= DataType.MAX_LONG_PRECISION ? DataType.MAX_LONG_PRECISION : DataType.MAX_PRECISION, scale);
+    }
+}
