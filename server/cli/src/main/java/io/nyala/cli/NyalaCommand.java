@@ -4,8 +4,8 @@ import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
 import io.nyala.cli.demo.DemoCommand;
-import io.nyala.cli.sql.SqlCommand;
 import io.nyala.cli.load.LoadCommand;
+import io.nyala.cli.sql.SqlCommand;
 import io.nyala.common.NyalaException;
 import io.nyala.daemon.config.NodeRole;
 import java.io.IOException;
@@ -27,7 +27,8 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
-            SqlCommand.class, LoadCommand.class,
+            SqlCommand.class,
+            LoadCommand.class,
             CertificateCommand.class,
             BackupCommand.class
         })
