@@ -20,5 +20,10 @@
       <artifactId>nyala-benchmark</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>net.hydromatic</groupId>
+      <artifactId>sql-logic-test</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

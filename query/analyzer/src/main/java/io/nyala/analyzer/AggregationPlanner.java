@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans the aggregation of a SELECT, and rewrites the expressions above it in terms of its outputs. */
 final class AggregationPlanner {
-    private static final Set<String> ORDER_SENSITIVE_AGGREGATES =
-            Set.of("array_agg", "string_agg", "json_agg", "json_object_agg");
-
     private final Scope scope;
     private final GroupByClause groupBy;
     private final Set<Column> inputColumns;
@@ -51,7 +48,7 @@ final class AggregationPlanner {
         if (keys.isEmpty() && calls.isEmpty()) {
             calls.add(createRowCount(null, scope.allocateColumn("count", DataType.BIGINT)));
         }
-        Aggregate aggregate = inheritInputOrder(projection.buildPlan(), keys, calls);
+        Aggregate aggregate = new Aggregate(projection.buildPlan(), keys, calls, AggregateStep.SINGLE);
         boolean hasSeveralSets = groupBy.getSets().size() > 1;
         if (hasSeveralSets) {
             aggregate = GroupingSetPlanner.expandSets(scope, aggregate, groupBy.getSets());
@@ -59,6 +56,7 @@ final class AggregationPlanner {
         plan = aggregate;
         keyColumns = aggregate.keys();
         setIndexColumn = hasSeveralSets ? keyColumns.getLast() : null;
+        scope.calls().getAggregates().values().forEach(this::checkDirectArguments);
     }
 
     PlanNode getPlan() {
@@ -102,31 +100,9 @@ final class AggregationPlanner {
                 : argument;
     }
 
-    /** PostgreSQL feeds aggregates in the order of a sorted subquery, and queries rely on that. */
-    private static Aggregate inheritInputOrder(PlanNode input, List<Column> keys, List<AggregateCall> calls) {
-        if (calls.stream().noneMatch(AggregationPlanner::usesInputOrder)) {
-            return new Aggregate(input, keys, calls, AggregateStep.SINGLE);
-        }
-        OrderedPlan ordered = OrderedPlan.exposeOrder(input);
-        List<AggregateCall> orderedCalls = calls.stream()
-                .map(call -> usesInputOrder(call)
-                        ? new AggregateCall(
-                                call.name(),
-                                call.arguments(),
-                                call.filter(),
-                                false,
-                                ordered.keys(),
-                                List.of(),
-                                call.outputs())
-                        : call)
-                .toList();
-        return new Aggregate(ordered.plan(), keys, orderedCalls, AggregateStep.SINGLE);
-    }
-
-    private static boolean usesInputOrder(AggregateCall call) {
-        return ORDER_SENSITIVE_AGGREGATES.contains(call.name())
-                && call.orderBy().isEmpty()
-                && !call.isDistinct();
+    /** The direct arguments of WITHIN GROUP must have one value per group. */
+    private void checkDirectArguments(PendingAggregate aggregate) {
+        aggregate.directArguments().forEach(this::rewriteNode);
     }
 
     /** Replaces keys by their columns. Throws if expression uses an input column outside of keys and aggregates. */

@@ -178,11 +178,16 @@ final class CallBinder {
         }
         call = inferParameterTypes(scope, call);
         if (options.isDistinct()) {
-            orderBy = matchDistinctOrder(arguments, call, orderBy);
+            orderBy = matchDistinctOrder(scope, arguments, call, orderBy);
         }
         return owner.calls()
                 .addAggregate(
-                        new PendingAggregate(call, filter, options.isDistinct(), orderBy),
+                        new PendingAggregate(
+                                call,
+                                filter,
+                                options.isDistinct(),
+                                orderBy,
+                                options.isWithinGroup() ? arguments : List.of()),
                         scope.allocateColumn(syntax.name(), call.type()));
     }
 
@@ -192,6 +197,10 @@ final class CallBinder {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED, "WITHIN GROUP with more than one sort key is not supported");
         }
+        if (FunctionRegistry.findKind(name).orElseThrow() == FunctionKind.WINDOW) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "the hypothetical-set aggregate " + name + " is not supported");
+        }
         checkNoNestedCalls(scope, owner, directArguments);
         SortExpression key = orderBy.getFirst();
         return FunctionRegistry.resolveOrderedSetAggregate(name, directArguments, key.value(), key.isDescending());
@@ -199,11 +208,14 @@ final class CallBinder {
 
     /** Returns orderBy in terms of the coerced arguments, since DISTINCT keeps only those. */
     private static List<SortExpression> matchDistinctOrder(
-            List<Expression> arguments, Call call, List<SortExpression> orderBy) {
+            Scope scope, List<Expression> arguments, Call call, List<SortExpression> orderBy) {
         call.arguments().forEach(TypeResolver::checkComparable);
+        Placeholders placeholders = scope.state().getPlaceholders();
+        List<Expression> canonicalArguments =
+                arguments.stream().map(placeholders::getCanonicalForm).toList();
         List<SortExpression> keys = new ArrayList<>();
         for (SortExpression key : orderBy) {
-            int index = arguments.indexOf(key.value());
+            int index = canonicalArguments.indexOf(placeholders.getCanonicalForm(key.value()));
             if (index < 0) {
                 throw new NyalaException(
                         SqlState.INVALID_COLUMN_REFERENCE,

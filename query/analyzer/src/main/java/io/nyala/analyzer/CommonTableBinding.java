@@ -5,16 +5,20 @@ import static io.nyala.analyzer.Errors.createError;
 import io.nyala.analyzer.QueryPlan.OutputColumn;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Query.CommonTable;
+import io.nyala.plan.PlanNode.Project;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A WITH query. Each reference gets its own plan, with its own column ids. */
+/**
+ * A WITH query. It is analyzed once, and each reference is a Project with new column ids over that one plan object. The
+ * optimizer decides whether the references share its evaluation.
+ */
 final class CommonTableBinding {
     private final CommonTable definition;
     private final Scope scope;
@@ -22,8 +26,8 @@ final class CommonTableBinding {
     /** The queries of this WITH clause that are being analyzed, innermost last. */
     private final List<CommonTableBinding> activeTables;
 
-    private @Nullable QueryPlan firstPlan;
-    private boolean isReferenced;
+    private @Nullable QueryPlan sharedPlan;
+    private int relationCount;
     private @Nullable RecursiveQueryAnalyzer recursion;
 
     private CommonTableBinding(
@@ -57,7 +61,7 @@ final class CommonTableBinding {
             }
             earlierTablesScope = earlierTablesScope.createChild(Map.of(definition.name(), table));
         }
-        tables.values().forEach(CommonTableBinding::getFirstPlan);
+        tables.values().forEach(CommonTableBinding::getPlan);
         return fullScope;
     }
 
@@ -69,26 +73,27 @@ final class CommonTableBinding {
             }
             return renameOutputs(recursion.planSelfReference());
         }
-        QueryPlan plan = getFirstPlan();
-        if (!isReferenced) {
-            isReferenced = true;
-            return plan;
-        }
-        if (PlanExpressions.listExpressions(plan.root()).stream().anyMatch(FunctionRegistry::isVolatile)) {
-            throw new NyalaException(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "WITH query \"" + definition.name()
-                                    + "\" calls a volatile function and is referenced more than once, which is not supported")
-                    .withHint("Store its rows with CREATE TABLE AS.");
-        }
-        return analyzeDefinition();
+        QueryPlan plan = getPlan();
+        scope.state().countRelations(relationCount);
+        List<OutputColumn> outputs = plan.outputs().stream()
+                .map(output -> new OutputColumn(
+                        output.name(),
+                        scope.allocateColumn(output.name(), output.column().type()),
+                        output.origin(),
+                        null))
+                .toList();
+        List<Column> columns = outputs.stream().map(OutputColumn::column).toList();
+        return new QueryPlan(new Project(plan.root(), columns, List.copyOf(plan.getColumns())), outputs);
     }
 
-    private QueryPlan getFirstPlan() {
-        if (firstPlan == null) {
-            firstPlan = analyzeDefinition();
+    private QueryPlan getPlan() {
+        if (sharedPlan == null) {
+            int previousCount = scope.state().getRelationCount();
+            sharedPlan = analyzeDefinition();
+            relationCount = scope.state().getRelationCount() - previousCount;
+            scope.state().countRelations(-relationCount);
         }
-        return firstPlan;
+        return sharedPlan;
     }
 
     private QueryPlan analyzeDefinition() {

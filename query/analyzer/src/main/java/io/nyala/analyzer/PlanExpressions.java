@@ -11,8 +11,8 @@ import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanTraversal;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -21,28 +21,33 @@ import java.util.function.UnaryOperator;
 final class PlanExpressions {
     private PlanExpressions() {}
 
+    /** Unchanged nodes keep their identity, and the references of a WITH query still share one plan afterwards. */
     static PlanNode rewriteExpressions(PlanNode root, UnaryOperator<Expression> rewriter) {
-        return PlanTraversal.rewriteBottomUp(root, node -> rewriteNode(node, rewriter));
+        return rewriteTree(root, rewriter, new IdentityHashMap<>());
     }
 
-    static List<Expression> listExpressions(PlanNode root) {
-        List<Expression> expressions = new ArrayList<>();
-        PlanTraversal.visitNodes(
-                root,
-                node -> rewriteNode(node, expression -> {
-                    expressions.add(expression);
-                    return expression;
-                }));
-        return expressions;
+    private static PlanNode rewriteTree(
+            PlanNode node, UnaryOperator<Expression> rewriter, IdentityHashMap<PlanNode, PlanNode> results) {
+        PlanNode result = results.get(node);
+        if (result == null) {
+            result = PlanTraversal.rewriteInputs(node, input -> rewriteTree(input, rewriter, results));
+            PlanNode rewritten = rewriteNode(result, rewriter);
+            result = rewritten.equals(result) ? result : rewritten;
+            results.put(node, result);
+        }
+        return result;
     }
 
     static Set<Column> getReferencedColumns(PlanNode root) {
         Set<Column> columns = new HashSet<>();
-        listExpressions(root).forEach(expression -> Expressions.collectColumns(expression, columns));
+        rewriteExpressions(root, expression -> {
+            Expressions.collectColumns(expression, columns);
+            return expression;
+        });
         return columns;
     }
 
-    /** Values and Expand are absent because the analyzer puts no outer reference and no volatile call in them. */
+    /** Values and Expand are absent because the analyzer puts no outer reference in them. */
     private static PlanNode rewriteNode(PlanNode node, UnaryOperator<Expression> rewriter) {
         return switch (node) {
             case Filter filter -> new Filter(filter.input(), rewriter.apply(filter.condition()));

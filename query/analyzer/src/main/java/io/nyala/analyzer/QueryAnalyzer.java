@@ -16,7 +16,7 @@ final class QueryAnalyzer {
 
     /** The result's root can emit more columns than its outputs. */
     static QueryPlan analyzeQuery(Scope outerScope, Query query) {
-        outerScope.state().countRelation();
+        outerScope.state().countRelations(1);
         Scope scope = CommonTableBinding.declareTables(outerScope, query);
         return switch (query.body()) {
             case SelectBlock select -> SelectAnalyzer.analyzeSelect(scope, select, query);

@@ -20,7 +20,12 @@ final class SelectCalls {
         }
     }
 
-    record PendingAggregate(Call call, @Nullable Expression filter, boolean isDistinct, List<SortExpression> orderBy) {}
+    record PendingAggregate(
+            Call call,
+            @Nullable Expression filter,
+            boolean isDistinct,
+            List<SortExpression> orderBy,
+            List<Expression> directArguments) {}
 
     record PendingGrouping(List<Expression> arguments, int position) {}
 

@@ -51,8 +51,13 @@ final class StatementState {
         return placeholders;
     }
 
-    void countRelation() {
-        if (++relationCount > AnalyzerLimits.MAX_EXPANDED_RELATIONS) {
+    int getRelationCount() {
+        return relationCount;
+    }
+
+    void countRelations(int count) {
+        relationCount += count;
+        if (relationCount > AnalyzerLimits.MAX_EXPANDED_RELATIONS) {
             throw new NyalaException(
                     SqlState.STATEMENT_TOO_COMPLEX,
                     "statement exceeds the limit of " + AnalyzerLimits.MAX_EXPANDED_RELATIONS

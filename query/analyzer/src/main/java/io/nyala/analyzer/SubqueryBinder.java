@@ -58,18 +58,19 @@ final class SubqueryBinder {
                 List.of(symbol, isNegated, canonicalLeft, subquery.text()));
     }
 
-    /** Lowers ARRAY(subquery) to array_agg in the subquery's order. */
+    /** Lowers ARRAY(subquery) to array_agg, to which the optimizer gives the subquery's order. */
     static Expression bindArray(Scope scope, ScalarSubquery subquery) {
         QueryPlan plan = analyzeSubquery(scope, subquery);
         checkColumnCount(plan, 1);
         Call call = FunctionRegistry.resolveAggregate("array_agg", List.copyOf(plan.getColumns()));
         ProjectionBuilder projection = new ProjectionBuilder(scope, plan.root());
         List<Column> arguments = projection.addAllShared(call.arguments());
-        OrderedPlan ordered = OrderedPlan.exposeOrder(projection.buildPlan());
+
         List<Column> outputs = List.of(scope.allocateColumn("array", call.type()));
         AggregateCall aggregateCall =
-                new AggregateCall(call.name(), arguments, null, false, ordered.keys(), List.of(), outputs);
-        PlanNode aggregate = new Aggregate(ordered.plan(), List.of(), List.of(aggregateCall), AggregateStep.SINGLE);
+                new AggregateCall(call.name(), arguments, null, false, List.of(), List.of(), outputs);
+        PlanNode aggregate =
+                new Aggregate(projection.buildPlan(), List.of(), List.of(aggregateCall), AggregateStep.SINGLE);
         scope.state()
                 .getPlaceholders()
                 .addPending(

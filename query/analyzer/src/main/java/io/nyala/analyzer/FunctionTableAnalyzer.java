@@ -1,0 +1,82 @@
+package io.nyala.analyzer;
+
+import static io.nyala.analyzer.ExpressionBinder.bindExpression;
+
+import io.nyala.analyzer.Namespace.Field;
+import io.nyala.function.FunctionKind;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.FunctionCall;
+import io.nyala.parser.ast.TableReference.FunctionTable;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Analyzes function calls in FROM. */
+final class FunctionTableAnalyzer {
+    private FunctionTableAnalyzer() {}
+
+    static FromItem analyzeFunctions(Scope scope, FunctionTable table) {
+        SqlExpression firstCall = table.calls().getFirst();
+        String functionName = ColumnNames.deriveName(firstCall, Literal.TRUE);
+        QueryPlan plan = table.calls().size() == 1 && !table.hasOrdinality() && !isSetFunction(firstCall)
+                ? planScalar(scope, firstCall, functionName)
+                : planSets(scope, table);
+        List<Field> fields = new ArrayList<>(plan.getFields());
+        boolean hasOneValue = fields.size() == (table.hasOrdinality() ? 2 : 1);
+        if (hasOneValue && table.alias() != null && fields.getFirst().name().equals(functionName)) {
+            fields.set(0, new Field(table.alias().name(), fields.getFirst().value(), null));
+        }
+        return new FromItem(plan.root(), Namespace.ofItem(functionName, null, fields));
+    }
+
+    private static boolean isSetFunction(SqlExpression syntax) {
+        return syntax instanceof FunctionCall call
+                && FunctionRegistry.findKind(call.name()).orElse(null) == FunctionKind.SET_RETURNING;
+    }
+
+    private static QueryPlan planScalar(Scope scope, SqlExpression syntax, String name) {
+        Expression value = scope.resolveUnknown(bindExpression(scope, syntax));
+        List<Column> outputs = List.of(scope.allocateColumn(name, value.type()));
+        return QueryPlan.ofColumns(ValuesAnalyzer.planRows(scope, outputs, List.of(List.of(value))), outputs);
+    }
+
+    private static QueryPlan planSets(Scope scope, FunctionTable table) {
+        List<SetCall> calls = new ArrayList<>();
+        for (SqlExpression syntax : table.calls()) {
+            calls.addAll(Errors.runAtPosition(syntax.position(), () -> bindSetCalls(scope, syntax)));
+        }
+        List<Column> outputs = new ArrayList<>();
+        calls.forEach(call -> outputs.addAll(call.outputs()));
+        Column ordinality = table.hasOrdinality() ? scope.allocateColumn("ordinality", DataType.BIGINT) : null;
+        if (ordinality != null) {
+            outputs.add(ordinality);
+        }
+        List<Expression> arguments =
+                calls.stream().flatMap(call -> call.arguments().stream()).toList();
+        PlanNode input = DeferredPlanner.planDeferred(scope, QueryPlan.createSingleRow(), arguments);
+        return QueryPlan.ofColumns(new Unnest(input, calls, ordinality), outputs);
+    }
+
+    /** unnest with several arrays is one call per array. A scalar function is a set of one row. */
+    private static List<SetCall> bindSetCalls(Scope scope, SqlExpression syntax) {
+        if (syntax instanceof FunctionCall call && isSetFunction(call)) {
+            CallBinder.checkCallSyntax(call, FunctionKind.SET_RETURNING);
+            List<Expression> arguments = CallBinder.bindArguments(scope, call);
+            return call.name().equals("unnest") && arguments.size() > 1
+                    ? arguments.stream()
+                            .map(array -> CallBinder.resolveSetCall(scope, "unnest", List.of(array)))
+                            .toList()
+                    : List.of(CallBinder.resolveSetCall(scope, call.name(), arguments));
+        }
+        Expression value = scope.resolveUnknown(bindExpression(scope, syntax));
+        Column output = scope.allocateColumn(ColumnNames.deriveName(syntax, value), value.type());
+        return List.of(new SetCall("unnest", List.of(FunctionRegistry.buildArray(List.of(value))), List.of(output)));
+    }
+}

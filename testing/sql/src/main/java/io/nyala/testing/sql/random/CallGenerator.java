@@ -1,0 +1,147 @@
+package io.nyala.testing.sql.random;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Generates aggregate and window calls whose results do not depend on the order of equal rows. */
+final class CallGenerator {
+    private final Choices choices;
+    private final List<TypedSql> columns;
+    private final ExpressionGenerator expressions;
+
+    /** @param columns the input columns, which are the only ones that the calls use */
+    CallGenerator(Choices choices, QueryGenerator queries, List<TypedSql> columns) {
+        this.choices = choices;
+        this.columns = columns;
+        this.expressions = new ExpressionGenerator(choices, queries, columns, List.of());
+    }
+
+    TypedSql generateAggregate(boolean isWindowFunction) {
+        TypedSql argument = expressions.generateAny();
+        String value = argument.text();
+        ValueType type = argument.type();
+        String distinct = !isWindowFunction && choices.chooseWithPercent(20) ? "DISTINCT " : "";
+        TypedSql call = switch (choices.chooseBelow(isWindowFunction ? 6 : 8)) {
+            case 0 -> new TypedSql("count(*)", ValueType.INTEGER);
+            case 1 -> new TypedSql("count(" + distinct + value + ")", ValueType.INTEGER);
+            case 2 ->
+                new TypedSql(
+                        (type == ValueType.BOOLEAN
+                                        ? choices.chooseFrom("bool_and(", "bool_or(")
+                                        : choices.chooseFrom("min(", "max("))
+                                + value + ")",
+                        type);
+            case 6 ->
+                choices.chooseWithPercent(50)
+                        ? new TypedSql("percentile_disc(0.5) WITHIN GROUP (ORDER BY " + value + ")", type)
+                        : new TypedSql("mode() WITHIN GROUP (ORDER BY " + value + ")", type);
+            case 7 -> {
+                String text = expressions.generateValue(ValueType.TEXT) + " || ''";
+                yield new TypedSql(
+                        "string_agg(" + distinct + text + ", ',' ORDER BY " + text + chooseDirection() + ")",
+                        ValueType.TEXT);
+            }
+            default ->
+                type.isNumber()
+                        ? new TypedSql(
+                                "sum(" + distinct + value + ")", type == ValueType.INTEGER ? ValueType.NUMERIC : type)
+                        : new TypedSql(
+                                "sum(" + distinct + expressions.generateValue(ValueType.INTEGER) + ")",
+                                ValueType.NUMERIC);
+        };
+        String suffix =
+                (choices.chooseWithPercent(15) ? " FILTER (WHERE " + expressions.generateCondition() + ")" : "");
+        if (!isWindowFunction
+                && call.type() == ValueType.NUMERIC
+                && call.text().startsWith("sum")
+                && choices.chooseWithPercent(30)) {
+            return new TypedSql(
+                    "round(avg" + call.text().substring("sum".length()) + suffix + ", 3)", ValueType.NUMERIC);
+        }
+        return new TypedSql(call.text() + suffix, call.type());
+    }
+
+    /**
+     * @param canDependOnPosition whether the result may differ between identical rows. Two such calls in one SELECT
+     *     could pair their results differently
+     */
+    TypedSql generateWindowCall(boolean canDependOnPosition) {
+        String partition = choices.chooseWithPercent(60)
+                ? "PARTITION BY "
+                        + String.join(
+                                ", ",
+                                choices.generateList(
+                                        2, () -> expressions.generateAny().text()))
+                : "";
+        String order = " ORDER BY "
+                + String.join(
+                        ", ",
+                        choices.generateList(2, () -> expressions.generateAny().text() + chooseDirection()));
+        if (canDependOnPosition && choices.chooseWithPercent(50)) {
+            String totalOrder =
+                    order + columns.stream().map(column -> ", " + column.text()).collect(Collectors.joining());
+            return appendWindow(generatePositionalCall(), partition + totalOrder + generateFrame("ROWS", "1", "2"));
+        }
+        return switch (choices.chooseBelow(6)) {
+            case 0 ->
+                appendWindow(
+                        new TypedSql(choices.chooseFrom("rank()", "dense_rank()"), ValueType.INTEGER),
+                        partition + order);
+            case 1 -> appendWindow(generateAggregate(true), partition);
+            case 2 -> appendWindow(generateAggregate(true), partition + order);
+            case 3 -> appendWindow(generateAggregate(true), partition + order + generateFrame("GROUPS", "1", "2"));
+            default -> {
+                ValueType type = choices.chooseFrom(
+                        List.of(ValueType.INTEGER, ValueType.NUMERIC, ValueType.DOUBLE, ValueType.DATE));
+                String frame = type.isNumber()
+                        ? generateFrame("RANGE", "1", "2")
+                        : generateFrame("RANGE", "'1 day'", "'2 days'");
+                yield appendWindow(
+                        generateAggregate(true),
+                        partition + " ORDER BY " + expressions.generateValue(type) + chooseDirection() + frame);
+            }
+        };
+    }
+
+    private TypedSql generatePositionalCall() {
+        TypedSql value = expressions.generateAny();
+        return switch (choices.chooseBelow(7)) {
+            case 0, 1 ->
+                new TypedSql(choices.chooseFrom("row_number()", "row_number()", "ntile(3)"), ValueType.INTEGER);
+            case 2 ->
+                new TypedSql(
+                        choices.chooseFrom("lag(", "lead(") + value.text()
+                                + choices.chooseFrom("", ", 2", ", -1, " + value.text()) + ")",
+                        value.type());
+            case 3 ->
+                new TypedSql(choices.chooseFrom("first_value(", "last_value(") + value.text() + ")", value.type());
+            case 4 -> new TypedSql("nth_value(" + value.text() + ", 2)", value.type());
+            default -> generateAggregate(true);
+        };
+    }
+
+    private String generateFrame(String unit, String smallOffset, String largeOffset) {
+        List<String> bounds = List.of(
+                "UNBOUNDED PRECEDING",
+                largeOffset + " PRECEDING",
+                smallOffset + " PRECEDING",
+                "CURRENT ROW",
+                smallOffset + " FOLLOWING",
+                largeOffset + " FOLLOWING",
+                "UNBOUNDED FOLLOWING");
+        int startIndex = choices.chooseBelow(bounds.size() - 1);
+        int endIndex = Math.max(1, startIndex + choices.chooseBelow(bounds.size() - startIndex));
+        return " " + unit + " BETWEEN " + bounds.get(startIndex) + " AND " + bounds.get(endIndex)
+                + (choices.chooseWithPercent(25)
+                        ? choices.chooseFrom(" EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES")
+                        : "");
+    }
+
+    private static TypedSql appendWindow(TypedSql call, String definition) {
+        return new TypedSql(call.text() + " OVER (" + definition + ")", call.type());
+    }
+
+    private String chooseDirection() {
+        return QueryGenerator.chooseDirection(choices);
+    }
+}

@@ -1,0 +1,95 @@
+package io.nyala.testing.sql.random;
+
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.testing.harness.LocalCluster;
+import io.nyala.testing.sql.OutcomeComparison;
+import io.nyala.testing.sql.PostgresServer;
+import io.nyala.testing.sql.QueryOutcome;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs seeded random queries over one seeded schema on Nyala and PostgreSQL, and collects the differences. */
+public final class DifferentialRun {
+    /**
+     * @param comparedCount the queries that PostgreSQL answered, each of which Nyala ran twice
+     * @param nonEmptyCount those of them that returned rows
+     */
+    public record Report(int comparedCount, int nonEmptyCount, List<String> differences) {}
+
+    private final Connection nyala;
+    private final Connection postgres;
+    private final long schemaSeed;
+
+    public DifferentialRun(Connection nyala, Connection postgres, long schemaSeed) {
+        this.nyala = nyala;
+        this.postgres = postgres;
+        this.schemaSeed = schemaSeed;
+    }
+
+    /** Runs each query with all optimizer rules, and again with all or a random subset of them disabled. */
+    public Report compareQueries(int queryCount) throws SQLException {
+        RandomSchema schema = new RandomSchema(schemaSeed);
+        loadSchema(schema);
+        List<String> differences = new ArrayList<>();
+        int comparedCount = 0;
+        int nonEmptyCount = 0;
+        for (long seed = schemaSeed << 32; comparedCount < queryCount; seed++) {
+            QueryGenerator.GeneratedQuery query = new QueryGenerator(schema, seed).generateStatement();
+            QueryOutcome expected = QueryOutcome.executeStatement(postgres, query.sql());
+            if (expected.isError()) {
+                // For example, PostgreSQL refuses a FULL JOIN without an equality.
+                if (postgres.isClosed()) {
+                    throw new SQLException(expected.errorMessage(), expected.sqlState());
+                }
+                continue;
+            }
+            comparedCount++;
+            nonEmptyCount += expected.rows().isEmpty() ? 0 : 1;
+            for (String disabledRules : List.of("", chooseDisabledRules(new Choices(~seed)))) {
+                String difference = findDifference(query, expected, disabledRules);
+                if (difference != null) {
+                    differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s;"
+                            .formatted(difference, schemaSeed, disabledRules, query.sql()));
+                    break;
+                }
+            }
+        }
+        return new Report(comparedCount, nonEmptyCount, differences);
+    }
+
+    private void loadSchema(RandomSchema schema) throws SQLException {
+        List<String> statements = new ArrayList<>(List.of(
+                "DROP SCHEMA IF EXISTS random_" + schemaSeed + " CASCADE",
+                "CREATE SCHEMA random_" + schemaSeed,
+                "SET search_path = random_" + schemaSeed));
+        statements.addAll(schema.getStatements());
+        statements.add("SET statement_timeout = '60s'");
+        for (String statement : statements) {
+            LocalCluster.executeSql(nyala, statement);
+            LocalCluster.executeSql(postgres, PostgresServer.removePartitioning(statement));
+        }
+        LocalCluster.executeSql(postgres, "SET statement_timeout = '2s'");
+    }
+
+    private static String chooseDisabledRules(Choices choices) {
+        int percent = choices.chooseFrom(List.of(15, 50, 100));
+        return Arrays.stream(OptionalRule.values())
+                .filter(_ -> choices.chooseWithPercent(percent))
+                .map(OptionalRule::name)
+                .collect(Collectors.joining(","));
+    }
+
+    private @Nullable String findDifference(
+            QueryGenerator.GeneratedQuery query, QueryOutcome expected, String disabledRules) throws SQLException {
+        LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = '" + disabledRules + "'");
+        QueryOutcome actual = QueryOutcome.executeStatement(nyala, query.sql());
+        return actual.isError()
+                ? actual.sqlState() + " " + actual.errorMessage()
+                : OutcomeComparison.findDifference(expected, actual, query.isOrdered());
+    }
+}

@@ -1,0 +1,303 @@
+package io.nyala.testing.sql.random;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Generates one deterministic query. A budget of tables bounds its size and its run time. */
+final class QueryGenerator {
+    /** @param isOrdered whether the query defines the order of all its rows */
+    record GeneratedQuery(String sql, boolean isOrdered) {}
+
+    private record Source(String sql, List<TypedSql> columns) {}
+
+    private record SharedTable(String name, List<ValueType> types) {}
+
+    private final Choices choices;
+    private final RandomSchema schema;
+    private final List<SharedTable> commonTables = new ArrayList<>();
+    private int tableBudget;
+    private int aliasCount;
+    private boolean canUseLargeTable;
+
+    QueryGenerator(RandomSchema schema, long seed) {
+        this.choices = new Choices(seed);
+        this.schema = schema;
+        this.canUseLargeTable = choices.chooseWithPercent(6);
+        this.tableBudget = 1 + choices.chooseBelow(canUseLargeTable ? 2 : 5);
+    }
+
+    static String chooseDirection(Choices choices) {
+        return choices.chooseFrom("", "", " DESC", " NULLS FIRST", " DESC NULLS LAST");
+    }
+
+    GeneratedQuery generateStatement() {
+        String with = !canUseLargeTable && choices.chooseWithPercent(15) ? generateWithClause() : "";
+        List<ValueType> types = choices.generateList(4, choices::chooseType);
+        boolean isOrdered = choices.chooseWithPercent(25);
+        return new GeneratedQuery(
+                with + generateBody(types, List.of()) + (isOrdered ? generateOrderAndLimit(types.size()) : ""),
+                isOrdered);
+    }
+
+    boolean canAddQuery() {
+        return tableBudget > 0;
+    }
+
+    /** Returns a query whose columns c0, c1, ... have the given types. */
+    String generateQuery(List<ValueType> types, List<TypedSql> outerColumns) {
+        return generateBody(types, outerColumns)
+                + (choices.chooseWithPercent(12) ? generateOrderAndLimit(types.size()) : "");
+    }
+
+    String generateScalarSubquery(ValueType type, List<TypedSql> outerColumns) {
+        List<ValueType> types = List.of(type);
+        return switch (choices.chooseBelow(5)) {
+            case 0 -> "(" + generateBody(types, outerColumns) + " ORDER BY 1" + chooseDirection(choices) + " LIMIT 1)";
+            case 1 -> {
+                Source table = readTable(choices.chooseFrom(schema.getSmallTables()));
+                String key = createExpressions(outerColumns, List.of()).generateValue(ValueType.INTEGER);
+                yield "(SELECT "
+                        + createExpressions(table.columns(), outerColumns).generateValue(type) + " FROM " + table.sql()
+                        + " WHERE " + table.columns().getFirst().text() + " = " + key + ")";
+            }
+            default -> "(" + generateSelect(types, outerColumns, true) + ")";
+        };
+    }
+
+    private String generateWithClause() {
+        if (choices.chooseWithPercent(25)) {
+            Source edges = readTable(choices.chooseFrom(schema.getSmallTables()));
+            commonTables.add(new SharedTable("w", List.of(ValueType.INTEGER, ValueType.INTEGER)));
+            return "WITH RECURSIVE w (c0, c1) AS (SELECT k::bigint, 0 FROM " + choices.chooseFrom("t2", "t3")
+                    + choices.chooseFrom(" UNION ", " UNION ALL ") + "SELECT "
+                    + edges.columns().get(1).text() + ", c1 + 1 FROM w JOIN "
+                    + edges.sql() + " ON c0 = " + edges.columns().getFirst().text() + " WHERE c1 < 3 AND "
+                    + createExpressions(edges.columns(), List.of()).generateCondition() + ") ";
+        }
+        List<ValueType> types = choices.generateList(3, choices::chooseType);
+        int outerBudget = tableBudget;
+        tableBudget = 1;
+        String clause = "WITH w AS (" + generateQuery(types, List.of()) + ") ";
+        tableBudget = outerBudget;
+        commonTables.add(new SharedTable("w", types));
+        return clause;
+    }
+
+    /** Sorts by all columns, so that ties are identical rows. */
+    private String generateOrderAndLimit(int columnCount) {
+        int firstIndex = choices.chooseBelow(columnCount);
+        String order = IntStream.range(0, columnCount)
+                .mapToObj(index -> (1 + (firstIndex + index) % columnCount) + chooseDirection(choices))
+                .collect(Collectors.joining(", ", " ORDER BY ", ""));
+        return order
+                + (choices.chooseWithPercent(25) ? " OFFSET " + choices.chooseBelow(4) : "")
+                + choices.chooseFrom(
+                        "", " LIMIT " + choices.chooseBelow(8), " LIMIT 2", " FETCH FIRST 3 ROWS WITH TIES");
+    }
+
+    private String generateBody(List<ValueType> types, List<TypedSql> outerColumns) {
+        if (tableBudget < 2 || !choices.chooseWithPercent(15)) {
+            return generateSelect(types, outerColumns, false);
+        }
+        return "(" + generateQuery(types, outerColumns) + ")"
+                + choices.chooseFrom(" UNION", " UNION", " INTERSECT", " EXCEPT") + choices.chooseFrom(" (", " ALL (")
+                + generateQuery(types, outerColumns) + ")";
+    }
+
+    private String generateSelect(List<ValueType> types, List<TypedSql> outerColumns, boolean isSingleRow) {
+        Source source = generateSource(outerColumns);
+        ExpressionGenerator inputExpressions = createExpressions(source.columns(), outerColumns);
+        List<String> conditions = new ArrayList<>();
+        while (!outerColumns.isEmpty() && choices.chooseWithPercent(conditions.isEmpty() ? 70 : 20)) {
+            conditions.add(inputExpressions.generateLink(source.columns(), outerColumns));
+        }
+        while (choices.chooseWithPercent(conditions.isEmpty() ? 55 : 20)) {
+            conditions.add(inputExpressions.generateCondition());
+        }
+        String clauses =
+                " FROM " + source.sql() + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+        List<TypedSql> values = source.columns();
+        List<TypedSql> calls = new ArrayList<>();
+        if (isSingleRow || choices.chooseWithPercent(30)) {
+            List<TypedSql> keys =
+                    isSingleRow || choices.chooseWithPercent(20) ? List.of() : generateKeys(source.columns());
+            CallGenerator aggregates = new CallGenerator(choices, this, source.columns());
+            calls.addAll(choices.generateList(3, () -> aggregates.generateAggregate(false)));
+            values = Stream.concat(keys.stream(), calls.stream()).toList();
+            clauses += keys.isEmpty() ? " GROUP BY ()" : generateGroupBy(keys, calls);
+            if (choices.chooseWithPercent(20)) {
+                clauses += " HAVING "
+                        + generateWithoutSubqueries(
+                                () -> createExpressions(calls, outerColumns).generateCondition());
+            }
+            if (keys.isEmpty() && choices.chooseWithPercent(80)) {
+                clauses = clauses.replaceFirst(" GROUP BY \\(\\)$", "");
+            }
+        }
+        boolean isGrouped = !calls.isEmpty();
+        if (!isSingleRow && choices.chooseWithPercent(18)) {
+            CallGenerator windows = new CallGenerator(choices, this, values);
+            Supplier<List<TypedSql>> windowCalls =
+                    () -> List.of(windows.generateWindowCall(true), windows.generateWindowCall(false));
+            calls.addAll(0, generateWithoutSubqueries(windowCalls));
+        }
+        ExpressionGenerator outputs = createExpressions(values, outerColumns);
+        Supplier<String> selectList = () -> generateSelectList(types, calls, outputs, isSingleRow || isGrouped);
+        return "SELECT " + (isGrouped ? generateWithoutSubqueries(selectList) : selectList.get()) + clauses;
+    }
+
+    /** Uses each call at most once, and the first one in any case if mustUseCall. */
+    private String generateSelectList(
+            List<ValueType> types, List<TypedSql> calls, ExpressionGenerator outputs, boolean mustUseCall) {
+        List<TypedSql> unusedCalls = new ArrayList<>(calls);
+        List<String> items = new ArrayList<>();
+        for (ValueType type : types) {
+            TypedSql call = unusedCalls.stream()
+                    .filter(candidate -> candidate.type() == type)
+                    .findFirst()
+                    .orElse(null);
+            String value = outputs.generateValue(type);
+            if (call != null) {
+                unusedCalls.remove(call);
+                value = call.text();
+            } else if (mustUseCall && items.isEmpty()) {
+                value = "CASE WHEN " + calls.getLast().text() + " IS NOT NULL THEN " + value + " END";
+            }
+            items.add(value + " AS c" + items.size());
+        }
+        return (choices.chooseWithPercent(12) ? "DISTINCT " : "") + String.join(", ", items);
+    }
+
+    /** An aggregate or a key expression inside a subquery would belong to a different query level. */
+    private <T> T generateWithoutSubqueries(Supplier<T> generator) {
+        int savedBudget = tableBudget;
+        tableBudget = 0;
+        T result = generator.get();
+        tableBudget = savedBudget;
+        return result;
+    }
+
+    private List<TypedSql> generateKeys(List<TypedSql> columns) {
+        return choices.generateList(3, () -> {
+            TypedSql column = choices.chooseFrom(columns);
+            return choices.chooseWithPercent(80)
+                    ? column
+                    : new TypedSql(
+                            "coalesce(" + column.text() + ", " + column.type().generateLiteral(choices) + ")",
+                            column.type());
+        });
+    }
+
+    /** May add a GROUPING call to calls. */
+    private String generateGroupBy(List<TypedSql> keys, List<TypedSql> calls) {
+        String list = keys.stream().map(TypedSql::text).collect(Collectors.joining(", "));
+        if (choices.chooseWithPercent(75) || list.contains("coalesce")) {
+            return " GROUP BY " + list;
+        }
+        calls.add(new TypedSql("GROUPING(" + list + ")", ValueType.INTEGER));
+        return " GROUP BY "
+                + choices.chooseFrom(
+                        "ROLLUP (" + list + ")", "CUBE (" + list + ")", "GROUPING SETS (" + list + ", (" + list + "))");
+    }
+
+    private Source generateSource(List<TypedSql> outerColumns) {
+        Source source = generatePrimary(outerColumns);
+        while (tableBudget > 0 && choices.chooseWithPercent(50)) {
+            source = generateJoin(source, outerColumns);
+        }
+        return source;
+    }
+
+    private Source generateJoin(Source left, List<TypedSql> outerColumns) {
+        String kind = choices.chooseFrom("JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN");
+        boolean isLateral = !kind.startsWith("RIGHT") && !kind.startsWith("FULL") && choices.chooseWithPercent(18);
+        Source right;
+        if (isLateral) {
+            right = generateLateralItem(Stream.concat(left.columns().stream(), outerColumns.stream())
+                    .toList());
+        } else if (tableBudget > 1 && choices.chooseWithPercent(15)) {
+            Source nested = generateJoin(generatePrimary(outerColumns), outerColumns);
+            right = new Source("(" + nested.sql() + ")", nested.columns());
+        } else {
+            right = generatePrimary(outerColumns);
+        }
+        List<TypedSql> columns =
+                Stream.concat(left.columns().stream(), right.columns().stream()).toList();
+        ExpressionGenerator expressions = createExpressions(columns, outerColumns);
+        String condition = isLateral && choices.chooseWithPercent(70)
+                ? "true"
+                : expressions.generateLink(right.columns(), left.columns());
+        if (choices.chooseWithPercent(35)) {
+            condition += choices.chooseFrom(" AND ", " AND ", " AND ", " OR ")
+                    + (kind.startsWith("FULL")
+                            ? generateWithoutSubqueries(expressions::generateCondition)
+                            : expressions.generateCondition());
+        }
+        return new Source(
+                left.sql() + " " + kind + (isLateral ? " LATERAL " : " ") + right.sql() + " ON " + condition, columns);
+    }
+
+    private Source generateLateralItem(List<TypedSql> visibleColumns) {
+        if (choices.chooseWithPercent(75)) {
+            return generateDerivedTable(visibleColumns);
+        }
+        tableBudget--;
+        ExpressionGenerator expressions = createExpressions(visibleColumns, List.of());
+        String first = expressions.generateValue(ValueType.INTEGER);
+        String second = expressions.generateValue(ValueType.INTEGER);
+        String call = choices.chooseFrom(
+                "generate_series(1, " + first + " % 4)",
+                "unnest(ARRAY[" + first + ", " + second + "])",
+                "(VALUES (" + first + "), (" + second + "))");
+        return nameSource(call, List.of(ValueType.INTEGER));
+    }
+
+    private Source generatePrimary(List<TypedSql> outerColumns) {
+        if (!commonTables.isEmpty() && choices.chooseWithPercent(55)) {
+            tableBudget--;
+            return nameSource(
+                    commonTables.getFirst().name(), commonTables.getFirst().types());
+        } else if (tableBudget > 0 && aliasCount < 8 && choices.chooseWithPercent(22)) {
+            return generateDerivedTable(outerColumns);
+        } else if (canUseLargeTable) {
+            canUseLargeTable = false;
+            return readTable(schema.getLargeTable());
+        }
+        return readTable(choices.chooseFrom(schema.getSmallTables()));
+    }
+
+    private Source generateDerivedTable(List<TypedSql> outerColumns) {
+        aliasCount++;
+        List<ValueType> types = choices.generateList(4, choices::chooseType);
+        return nameSource("(" + generateQuery(types, outerColumns) + ")", types);
+    }
+
+    private Source nameSource(String sql, List<ValueType> types) {
+        String alias = "s" + aliasCount++;
+        List<String> names =
+                IntStream.range(0, types.size()).mapToObj(index -> "c" + index).toList();
+        return new Source(
+                sql + " " + alias + " (" + String.join(", ", names) + ")",
+                IntStream.range(0, types.size())
+                        .mapToObj(index -> new TypedSql(alias + "." + names.get(index), types.get(index)))
+                        .toList());
+    }
+
+    private Source readTable(RandomSchema.Table table) {
+        tableBudget--;
+        String alias = "r" + aliasCount++;
+        return new Source(
+                table.name() + " " + alias,
+                table.columns().stream()
+                        .map(column -> new TypedSql(alias + "." + column.text(), column.type()))
+                        .toList());
+    }
+
+    private ExpressionGenerator createExpressions(List<TypedSql> localColumns, List<TypedSql> outerColumns) {
+        return new ExpressionGenerator(choices, this, localColumns, outerColumns);
+    }
+}

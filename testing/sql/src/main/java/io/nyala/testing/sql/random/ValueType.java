@@ -1,0 +1,53 @@
+package io.nyala.testing.sql.random;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.List;
+
+/** The type families of generated expressions. Values come from small domains, so that joins and groups match. */
+@SuppressWarnings("ImmutableEnumChecker")
+enum ValueType {
+    INTEGER("integer", "bigint", "smallint"),
+    NUMERIC("numeric(8,2)", "numeric(24,3)", "numeric(5,0)"),
+    /** Multiples of 0.25, whose sums are exact in any order. */
+    DOUBLE("double precision"),
+    TEXT("text", "varchar(12)"),
+    DATE("date"),
+    TIMESTAMP("timestamp"),
+    BOOLEAN("boolean");
+
+    private static final List<String> WORDS =
+            List.of("", "a", "ab", "abc", "B", "b", "ba", "north", "north west", "é", "z%");
+
+    private final List<String> sqlNames;
+
+    ValueType(String... sqlNames) {
+        this.sqlNames = List.of(sqlNames);
+    }
+
+    String chooseSqlName(Choices choices) {
+        return choices.chooseFrom(sqlNames);
+    }
+
+    boolean isNumber() {
+        return this == INTEGER || this == NUMERIC || this == DOUBLE;
+    }
+
+    String generateLiteral(Choices choices) {
+        return switch (this) {
+            case INTEGER -> "(" + (choices.chooseBelow(10) - 2) + ")";
+            case NUMERIC -> "(" + BigDecimal.valueOf((choices.chooseBelow(24) - 6) * 25L, 2) + ")";
+            case DOUBLE -> "(" + (choices.chooseBelow(24) - 6) * 0.25 + ")::float8";
+            case TEXT -> "'" + choices.chooseFrom(WORDS) + "'::text";
+            case DATE -> "DATE '" + LocalDate.of(2026, 1, 28).plusDays(choices.chooseBelow(8)) + "'";
+            case TIMESTAMP ->
+                "TIMESTAMP '" + LocalDate.of(2026, 1, 30).plusDays(choices.chooseBelow(3))
+                        + choices.chooseFrom(" 00:00'", " 06:30'", " 23:59:59.5'");
+            case BOOLEAN -> choices.chooseFrom("true", "false");
+        };
+    }
+
+    String formatNull() {
+        return "NULL::" + sqlNames.getFirst();
+    }
+}

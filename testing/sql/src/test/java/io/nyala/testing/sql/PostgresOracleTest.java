@@ -1,0 +1,125 @@
+package io.nyala.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.harness.LocalCluster;
+import io.nyala.testing.sql.logic.SqliteSuiteRunner;
+import io.nyala.testing.sql.random.DifferentialRun;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares a four-worker cluster with PostgreSQL. The defaults are a quick slice; system properties enlarge it. */
+class PostgresOracleTest {
+    private static final int WORKER_COUNT = 4;
+    private static final long FIRST_SEED = Long.getLong("nyala.oracle.seed", 1);
+    private static final int SCHEMA_COUNT = Integer.getInteger("nyala.oracle.schemas", 2);
+    private static final int QUERIES_PER_SCHEMA = Integer.getInteger("nyala.oracle.queries", 250);
+    private static final int SUITE_QUERY_STRIDE = Integer.getInteger("nyala.oracle.stride", 50);
+    private static final int FILES_PER_RANDOM_GROUP = Integer.getInteger("nyala.oracle.files", 1);
+    private static final Map<String, Integer> RANDOM_FILE_COUNTS =
+            new TreeMap<>(Map.of("aggregates", 130, "expr", 120, "groupby", 14, "select", 127));
+
+    private static PostgresServer postgres;
+    private static LocalCluster cluster;
+
+    private interface Comparison {
+        List<String> findFailures(Connection nyalaConnection, Connection postgresConnection) throws Exception;
+    }
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) {
+        postgres = PostgresServer.start();
+        cluster = LocalCluster.start(directory, WORKER_COUNT);
+    }
+
+    @AfterAll
+    static void stopServers() {
+        postgres.close();
+        cluster.close();
+    }
+
+    @Test
+    void matchesOnRandomQueries() throws Exception {
+        List<Comparison> comparisons = new ArrayList<>();
+        for (int index = 0; index < SCHEMA_COUNT; index++) {
+            long seed = FIRST_SEED + index;
+            comparisons.add((nyalaConnection, postgresConnection) -> {
+                DifferentialRun.Report report = new DifferentialRun(nyalaConnection, postgresConnection, seed)
+                        .compareQueries(QUERIES_PER_SCHEMA);
+                assertThat(report.nonEmptyCount()).isGreaterThan(report.comparedCount() / 4);
+                return report.differences();
+            });
+        }
+        runComparisons(comparisons);
+    }
+
+    @Test
+    void matchesOnSqllogictestSuite() throws Exception {
+        List<Comparison> comparisons = new ArrayList<>();
+        for (String resourceName : listSuiteFiles()) {
+            comparisons.add((nyalaConnection, postgresConnection) -> {
+                SqliteSuiteRunner.Report report = new SqliteSuiteRunner(nyalaConnection, postgresConnection)
+                        .runFile(resourceName, SUITE_QUERY_STRIDE);
+                System.out.printf(
+                        "%s: %d queries, %d equal to the file, %d failures%n",
+                        resourceName,
+                        report.queryCount(),
+                        report.fileMatchCount(),
+                        report.failures().size());
+                assertThat(report.queryCount()).isPositive();
+                return report.failures();
+            });
+        }
+        runComparisons(comparisons);
+    }
+
+    private static List<String> listSuiteFiles() {
+        List<String> names = new ArrayList<>();
+        IntStream.rangeClosed(1, 5).forEach(number -> names.add("test/select" + number + ".test"));
+        Random random = new Random(FIRST_SEED);
+        RANDOM_FILE_COUNTS.forEach((group, fileCount) -> random.ints(0, fileCount)
+                .distinct()
+                .limit(Math.min(FILES_PER_RANDOM_GROUP, fileCount))
+                .forEach(number -> names.add("test/random/" + group + "/slt_good_" + number + ".test")));
+        return names;
+    }
+
+    private static void runComparisons(List<Comparison> comparisons) throws Exception {
+        List<Future<List<String>>> results = new ArrayList<>();
+        try (ExecutorService executor = Executors.newFixedThreadPool(WORKER_COUNT)) {
+            for (Comparison comparison : comparisons) {
+                int workerIndex = results.size() % WORKER_COUNT;
+                results.add(executor.submit(() -> {
+                    try (Connection nyalaConnection = cluster.openConnection(workerIndex);
+                            Connection postgresConnection = postgres.openConnection()) {
+                        return comparison.findFailures(nyalaConnection, postgresConnection);
+                    }
+                }));
+            }
+        }
+        List<String> failures = new ArrayList<>();
+        for (Future<List<String>> result : results) {
+            failures.addAll(result.get());
+        }
+        failures.sort(Comparator.comparing(String::length));
+        assertThat(failures)
+                .withFailMessage(() -> failures.size() + " failures, shortest first:\n"
+                        + failures.stream().limit(20).collect(Collectors.joining("\n")))
+                .isEmpty();
+    }
+}
