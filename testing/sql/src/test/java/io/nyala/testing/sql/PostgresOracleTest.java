@@ -116,7 +116,7 @@ class PostgresOracleTest {
         for (Future<List<String>> result : results) {
             failures.addAll(result.get());
         }
-        failures.sort(Comparator.comparing(String::length));
+        failures.sort(Comparator.comparingInt(String::length));
         assertThat(failures)
                 .withFailMessage(() -> failures.size() + " failures, shortest first:\n"
                         + failures.stream().limit(20).collect(Collectors.joining("\n")))
