@@ -20,6 +20,10 @@ public final class LittleEndian {
         return (long) LONGS.get(bytes, index);
     }
 
+    public static void putLong(byte[] bytes, int index, long value) {
+        LONGS.set(bytes, index, value);
+    }
+
     public static ByteBuffer wrapBytes(byte[] bytes, int start, int length) {
         return ByteBuffer.wrap(bytes, start, length).order(ByteOrder.LITTLE_ENDIAN);
     }

@@ -16,7 +16,6 @@ import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.CompressionCodec;
 import org.brotli.dec.BrotliInputStream;
-import org.xerial.snappy.Snappy;
 
 /** The compression codecs. */
 final class PageDecompressor {
@@ -39,7 +38,7 @@ final class PageDecompressor {
         try {
             int length = switch (codec) {
                 case UNCOMPRESSED -> copyBytes(source, target);
-                case SNAPPY -> decompressSnappy(source, target);
+                case SNAPPY -> SnappyDecoder.decodeBlock(source, target);
                 case ZSTD -> decompressZstd(source, target);
                 case LZ4_RAW -> decompressLz4(source, target);
                 case LZ4 -> decompressDeprecatedLz4(source, target);
@@ -61,14 +60,6 @@ final class PageDecompressor {
         System.arraycopy(
                 source.bytes, source.start, target.bytes, target.start, Math.min(source.length, target.length));
         return source.length;
-    }
-
-    private static int decompressSnappy(Range source, Range target) throws IOException {
-        // The native code does not check the size of its output array.
-        int length = Snappy.uncompressedLength(source.bytes, source.start, source.length);
-        return length == target.length
-                ? Snappy.uncompress(source.bytes, source.start, source.length, target.bytes, target.start)
-                : length;
     }
 
     private static int decompressZstd(Range source, Range target) {
