@@ -49,3 +49,21 @@ install_debian_packages() {
 require_maven() {
   command -v mvn >/dev/null || install_debian_packages maven
 }
+
+# Sets build_directory to the argument, or else to the up-to-date build, and sets its class_path and aot_cache.
+# shellcheck disable=SC2034,SC2120
+find_build() {
+  build_directory=${1:-$nyala_home}
+  if [[ -f $build_directory/pom.xml ]]; then
+    "$nyala_home/bin/build"
+    build_directory=$(cd "$nyala_home/.build/current" && pwd -P)
+  fi
+  local LC_ALL=C
+  local jars=("$build_directory"/lib/*.jar)
+  class_path=$(IFS=: && echo "${jars[*]}")
+  # The JVM accepts a cache only with the same JDK, options, and sizes and times of the jars.
+  aot_cache=$build_directory/cache-$({
+    cat "$JAVA_HOME/release" "$nyala_home/bin/jvm.options"
+    ls -lL "${jars[@]}"
+  } | cksum | tr ' ' -).aot
+}

@@ -5,6 +5,7 @@ import io.nyala.catalog.CatalogServer;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
@@ -62,6 +63,11 @@ final class CatalogNode implements Node {
         fields.put("metadata_version", server.getVersion());
         fields.put("leader", server.isLeader());
         fields.put("health_service_reachable", membership.isServiceConnected());
+    }
+
+    @Override
+    public void addStatusFields(NodeStatus.Builder status) {
+        status.setMetadataVersion(server.getVersion()).setLeader(server.isServing());
     }
 
     @Override

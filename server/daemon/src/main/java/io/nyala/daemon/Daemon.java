@@ -4,6 +4,9 @@ import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.http.HttpResponse;
 import io.nyala.daemon.http.Json;
+import io.nyala.daemon.proto.NodeStatus;
+import io.nyala.daemon.web.ClusterOverview;
+import io.nyala.daemon.web.WebFrontend;
 import io.nyala.rpc.TlsConfig;
 import io.nyala.rpc.TransportConfig;
 import java.io.IOException;
@@ -44,6 +47,14 @@ public final class Daemon implements AutoCloseable {
             case CATALOG -> new CatalogNode(context);
         };
         node = createdNode;
+        new WebFrontend(context.transport, context.network.transport(), createdNode::getView)
+                .addRoutes(context.httpServer);
+        ClusterOverview.serveStatus(context.transport, () -> {
+            NodeStatus.Builder status = NodeStatus.newBuilder()
+                    .setName(context.transport.getLocalIdentity().name());
+            createdNode.addStatusFields(status);
+            return status.build();
+        });
         createdNode.startServing();
         LOG.info(
                 "Started {} {} at {}, with HTTP on port {}",

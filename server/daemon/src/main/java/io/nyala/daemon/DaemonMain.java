@@ -50,7 +50,7 @@ public final class DaemonMain {
     }
 
     /** Must run before the first logger is created. Properties given to the JVM take precedence. */
-    private static void configureLogging(String level) {
+    public static void configureLogging(String level) {
         Map.of(
                         "defaultLogLevel",
                         level.equals("error") ? level : "warn",

@@ -1,5 +1,6 @@
 package io.nyala.daemon;
 
+import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.health.MembershipView;
 import java.io.IOException;
 import java.util.Map;
@@ -16,6 +17,9 @@ interface Node {
 
     /** Adds this role's fields to the answer of /health. Values are numbers or booleans. */
     void addHealthFields(Map<String, Object> fields);
+
+    /** Adds this role's fields to what the web page shows. It must not block. */
+    default void addStatusFields(NodeStatus.Builder status) {}
 
     void addMetrics(Metrics metrics);
 

@@ -1,11 +1,15 @@
 package io.nyala.daemon;
 
 import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.daemon.web.LatencyHistory;
+import io.nyala.daemon.web.WebBackend;
 import io.prometheus.metrics.core.metrics.Histogram;
+import java.time.InstantSource;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts the statements that this worker has coordinated. */
 final class QueryMetrics {
+    final LatencyHistory latencyHistory = new LatencyHistory(InstantSource.system());
     private final Histogram durations = Histogram.builder()
             .name("nyala_query_duration_seconds")
             .help("The duration of the statements that this worker coordinated")
@@ -18,6 +22,10 @@ final class QueryMetrics {
     private final LongAdder scannedRowCount = new LongAdder();
 
     void recordQuery(QueryInfo query) {
+        if (!query.getText().startsWith(WebBackend.STATEMENT_PREFIX)) {
+            latencyHistory.recordStatement(
+                    query.getElapsedNanos(), query.getState().equals("failed"));
+        }
         durations.labelValues(query.getState()).observe(query.getElapsedNanos() / 1e9);
         retryCount.add(Math.max(0, query.getAttemptCount() - 1));
         scannedRowCount.add(query.getScannedRowCount());

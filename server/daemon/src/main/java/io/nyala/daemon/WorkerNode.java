@@ -5,6 +5,9 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.proto.NodeStatus;
+import io.nyala.daemon.web.ClusterOverview;
+import io.nyala.daemon.web.WebBackend;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.scan.FileTableAccess;
@@ -74,6 +77,15 @@ final class WorkerNode implements Node {
         coordinator = new Coordinator(
                 transport, membership, metadata, storage, engine, executionConfig, dataDirectory.resolve("spool"));
         coordinator.getQueryHistory().setCompletionListener(queryMetrics::recordQuery);
+        ClusterOverview overview = new ClusterOverview(transport, membership, queryMetrics.latencyHistory, settings);
+        new WebBackend(
+                        transport,
+                        membership,
+                        metadata,
+                        coordinator,
+                        overview,
+                        context.network.transport().secret())
+                .registerHandlers();
     }
 
     @Override
@@ -126,8 +138,16 @@ final class WorkerNode implements Node {
     }
 
     @Override
+    public void addStatusFields(NodeStatus.Builder status) {
+        status.setMetadataVersion(metadata.getSnapshot().getVersion())
+                .setRunningQueryCount(coordinator.getQueryHistory().getRunningQueryCount())
+                .setConnectionCount(getConnectionCount())
+                .setQueryMemoryBytes(engine.getReservedBytes())
+                .addAllLatencySlots(queryMetrics.latencyHistory.getSlots());
+    }
+
+    @Override
     public void addMetrics(Metrics metrics) {
-        PgServer server = sqlServer;
         metrics.addTopicBytes(Topic.MEMBERSHIP.getReceivedBytes(context.transport), metadata.getReceivedBytes());
         metrics.addMetadataVersion(metadata.getSnapshot().getVersion());
         metrics.addGauge(
@@ -139,10 +159,7 @@ final class WorkerNode implements Node {
                         membership.isServiceConnected() ? 1 : 0,
                         "catalog",
                         metadata.isCatalogReachable() ? 1 : 0));
-        metrics.addGauge(
-                "nyala_client_connections",
-                "Open client connections",
-                server == null ? 0 : server.getConnectionCount());
+        metrics.addGauge("nyala_client_connections", "Open client connections", getConnectionCount());
         metrics.addGauge(
                 "nyala_running_queries",
                 "Statements that this worker is coordinating",
@@ -185,6 +202,11 @@ final class WorkerNode implements Node {
                 && System.nanoTime() - startNanos < timeout.toNanos()) {
             Thread.sleep(POLL_INTERVAL);
         }
+    }
+
+    private int getConnectionCount() {
+        PgServer server = sqlServer;
+        return server == null ? 0 : server.getConnectionCount();
     }
 
     private void handleSnapshot(MetadataSnapshot snapshot) {

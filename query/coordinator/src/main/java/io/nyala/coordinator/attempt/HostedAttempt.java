@@ -130,9 +130,7 @@ final class HostedAttempt implements StreamListener {
                 finishedScanCount++;
                 result.setScanEndNanos(Math.max(result.getScanEndNanos(), setupNanos + fragment.endNanos()));
             }
-            if (isProfiled) {
-                result.addFragments(createProfile(fragment));
-            }
+            result.addFragments(createProfile(fragment));
         }
         return result.setAreScansFinished(finishedScanCount == scanningFragmentIds.cardinality())
                 .build();
@@ -278,6 +276,9 @@ final class HostedAttempt implements StreamListener {
                 .setInstanceCount(fragment.instanceCount())
                 .setStartNanos(setupNanos + fragment.startNanos())
                 .setEndNanos(setupNanos + fragment.endNanos());
+        if (!isProfiled) {
+            return profile.build();
+        }
         fragment.operators()
                 .forEach(operator -> profile.addOperatorsBuilder()
                         .setRowCount(operator.outputRowCount())

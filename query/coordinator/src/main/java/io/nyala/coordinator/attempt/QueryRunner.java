@@ -63,7 +63,10 @@ public final class QueryRunner {
 
     /** Blocks until one attempt has succeeded as a whole, or throws NyalaException. query receives the statistics. */
     public QueryResult runQuery(QueryRequest request, TrackedQuery query) {
-        return new QuerySupervisor(this, request, query).runQuery();
+        query.recordPlan(request.query().plan(), null);
+        QueryResult result = new QuerySupervisor(this, request, query).runQuery();
+        query.recordPlan(request.query().plan(), result.profile());
+        return result;
     }
 
     /** Returns the number of attempts, of any coordinator, that have fragments on this worker. */

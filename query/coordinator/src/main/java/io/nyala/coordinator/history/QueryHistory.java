@@ -10,6 +10,7 @@ import io.nyala.coordinator.proto.QuerySelector;
 import io.nyala.health.MembershipService;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -29,12 +32,16 @@ import org.jspecify.annotations.Nullable;
 public final class QueryHistory {
     public static final int RECENT_QUERY_COUNT = 500;
     public static final int MAX_TEXT_LENGTH = 2000;
+    private static final int RECENT_PLAN_COUNT = 100;
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
     private final RpcTransport transport;
     private final MembershipService membership;
     private final Map<String, TrackedQuery> runningQueries = new LinkedHashMap<>();
     private final Deque<QueryInfo> recentQueries = new ArrayDeque<>();
+    /** By query id, oldest first. The references are soft because a plan can hold the rows of a large VALUES list. */
+    private final SequencedMap<String, SoftReference<QueryDetail>> recentPlans = new LinkedHashMap<>();
+
     private final AtomicLong lastSequence = new AtomicLong(System.currentTimeMillis() * 1000);
     private volatile Consumer<QueryInfo> completionListener = _ -> {};
 
@@ -92,6 +99,28 @@ public final class QueryHistory {
                         name -> queryId.startsWith(name + ":"),
                         () -> cancelLocalQuery(selector))
                 .isEmpty();
+    }
+
+    /** Returns a running or recent statement of this coordinator, whichever user ran it. */
+    public synchronized Optional<QueryDetail> findLocalDetail(String queryId) {
+        Optional<QueryDetail> planned =
+                Optional.ofNullable(recentPlans.get(queryId)).map(SoftReference::get);
+        return Optional.ofNullable(runningQueries.get(queryId))
+                .map(TrackedQuery::getInfo)
+                .or(() -> recentQueries.stream()
+                        .filter(info -> info.getQueryId().equals(queryId))
+                        .findFirst())
+                .map(info -> new QueryDetail(
+                        info,
+                        planned.map(QueryDetail::plan).orElse(null),
+                        planned.map(QueryDetail::profile).orElse(null)));
+    }
+
+    synchronized void retainPlan(String queryId, QueryDetail detail) {
+        recentPlans.put(queryId, new SoftReference<>(detail));
+        if (recentPlans.size() > RECENT_PLAN_COUNT) {
+            recentPlans.pollFirstEntry();
+        }
     }
 
     void retireQuery(QueryInfo info) {

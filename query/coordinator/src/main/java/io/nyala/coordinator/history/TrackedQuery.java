@@ -2,7 +2,9 @@ package io.nyala.coordinator.history;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.plan.DistributedPlan;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,11 @@ public final class TrackedQuery {
 
     public synchronized QueryInfo getInfo() {
         return info.setElapsedNanos(getElapsedNanos()).build();
+    }
+
+    /** Keeps plan, and the profile once there is one, for QueryHistory.findLocalDetail. */
+    public void recordPlan(DistributedPlan plan, @Nullable AttemptProfile profile) {
+        history.retainPlan(queryId, new QueryDetail(QueryInfo.getDefaultInstance(), plan, profile));
     }
 
     /** Makes the statement fail with cause at its next check. The first cause wins. */

@@ -109,7 +109,7 @@ public final class ClusterDirectory {
     }
 
     /** Saves spec, after creating the directories, the cluster secret and the administrator's password. */
-    void writeSpec(ClusterSpec spec) throws IOException {
+    public void writeSpec(ClusterSpec spec) throws IOException {
         Files.createDirectories(root.resolve("logs"));
         Files.createDirectories(root.resolve("run"));
         for (NodeSpec worker : spec.getNodes(NodeRole.WORKER)) {
@@ -125,7 +125,7 @@ public final class ClusterDirectory {
     }
 
     /** Writes the configuration file of node, and returns its path. */
-    Path writeNodeConfig(ClusterSpec spec, NodeSpec node) throws IOException {
+    public Path writeNodeConfig(ClusterSpec spec, NodeSpec node) throws IOException {
         Map<Setting<?>, Object> values = new LinkedHashMap<>();
         values.put(Setting.NAME, node.name());
         values.put(Setting.PORT, node.getPeerPort());

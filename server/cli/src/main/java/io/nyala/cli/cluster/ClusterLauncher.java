@@ -58,16 +58,7 @@ public final class ClusterLauncher {
             directory.writeSpec(spec);
             Map<NodeSpec, Process> processes = startProcesses(spec, spec.nodes());
             try {
-                List<NodeSpec> workers = spec.getNodes(NodeRole.WORKER);
-                awaitNodes(
-                        spec.nodes(),
-                        processes,
-                        health -> isServing(health)
-                                && isConnected(
-                                        health,
-                                        workers.stream()
-                                                .filter(worker -> !isRemoved(processes.get(worker)))
-                                                .count()));
+                awaitCluster(spec, processes);
             } catch (NyalaException e) {
                 processes.values().forEach(Process::destroyForcibly);
                 throw e;
@@ -91,6 +82,21 @@ public final class ClusterLauncher {
                 health -> isServing(health)
                         || (health.path("role").asString().equals(NodeRole.CATALOG.getLabel())
                                 && health.has("available_workers")));
+    }
+
+    /** Returns when all nodes serve and see each other. Fails at once if one of processes exits. */
+    public void awaitCluster(ClusterSpec spec, Map<NodeSpec, Process> processes)
+            throws IOException, InterruptedException {
+        List<NodeSpec> workers = spec.getNodes(NodeRole.WORKER);
+        awaitNodes(
+                spec.nodes(),
+                processes,
+                health -> isServing(health)
+                        && isConnected(
+                                health,
+                                workers.stream()
+                                        .filter(worker -> !isRemoved(processes.get(worker)))
+                                        .count()));
     }
 
     /** Stops all nodes, the workers first, and returns how many were running. */

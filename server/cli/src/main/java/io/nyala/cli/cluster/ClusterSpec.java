@@ -25,7 +25,7 @@ public record ClusterSpec(
     private static final int FIRST_DEFAULT_PORT = 5440;
     private static final int RACK_COUNT = 10;
 
-    static ClusterSpec create(ClusterOptions options) {
+    public static ClusterSpec create(ClusterOptions options) {
         int workerCount = checkWorkerCount(Objects.requireNonNullElse(options.workerCount(), DEFAULT_WORKER_COUNT));
         int replicaCount = Objects.requireNonNullElse(options.catalogReplicaCount(), DEFAULT_CATALOG_REPLICA_COUNT);
         if (replicaCount != 1 && replicaCount != 3) {

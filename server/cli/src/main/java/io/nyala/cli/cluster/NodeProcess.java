@@ -17,9 +17,10 @@ import java.util.stream.IntStream;
 
 /** The operating system process of one node, found through its pid file. */
 public final class NodeProcess {
-    /** Set by bin/nyala: an argument file with the options of every JVM of this build, such as its AOT cache. */
+    /** Set by bin/nyala: an argument file with the options of every JVM. */
     private static final String OPTIONS_FILE_PROPERTY = "nyala.jvmOptionsFile";
 
+    private static final String AOT_CACHE_PROPERTY = "nyala.aotCache";
     private static final String OPTIONS_VARIABLE = "NYALA_JAVA_OPTS";
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC\\b");
     private static final int REPORTED_LOG_LINES = 15;
@@ -78,6 +79,8 @@ public final class NodeProcess {
         command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         Optional.ofNullable(System.getProperty(OPTIONS_FILE_PROPERTY)).ifPresent(file -> command.add("@" + file));
+        Optional.ofNullable(System.getProperty(AOT_CACHE_PROPERTY))
+                .ifPresent(file -> command.add("-XX:AOTCache=" + file));
         command.add("@" + optionsFile);
         // bin/build keeps a build directory while a command line names it.
         command.add("-Dnyala.build=" + System.getProperty("nyala.build", ""));

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements AutoCloseable {
     public static final String HEALTH = "health";
     private static final long DEFAULT_HEAP_BYTES = 1L << 30;
-    private static final int FIRST_PORT = 21_000;
-    private static final int LAST_PORT = 31_000;
 
     private final ClusterDirectory directory;
     private final ClusterLauncher launcher;
@@ -73,9 +70,7 @@ public final class LocalCluster implements AutoCloseable {
         Map<String, String> allSettings = new TreeMap<>(settings);
         allSettings.put(
                 Setting.PARENT_PID.key(), Long.toString(ProcessHandle.current().pid()));
-        int basePort = Ports.findFreeRange(
-                ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT),
-                3 * (workerCount + 1 + catalogReplicaCount));
+        int basePort = Ports.findRandomRange(workerCount + 1 + catalogReplicaCount);
         return new LocalCluster(
                 root, new ClusterOptions(workerCount, catalogReplicaCount, basePort, heapBytes, allSettings));
     }

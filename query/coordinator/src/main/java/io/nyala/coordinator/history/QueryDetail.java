@@ -1,0 +1,17 @@
+package io.nyala.coordinator.history;
+
+import io.nyala.coordinator.attempt.AttemptProfile;
+import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.plan.DistributedPlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator knows about one of its statements.
+ *
+ * @param plan null if the statement has run no plan, or if its plan is no longer retained
+ * @param profile null also until an attempt has succeeded
+ */
+public record QueryDetail(
+        QueryInfo info,
+        @Nullable DistributedPlan plan,
+        @Nullable AttemptProfile profile) {}

@@ -1,0 +1,110 @@
+package io.nyala.cli.training;
+
+import io.nyala.cli.ConnectionOptions;
+import io.nyala.cli.NyalaCommand;
+import io.nyala.cli.cluster.ClusterDirectory;
+import io.nyala.cli.cluster.ClusterLauncher;
+import io.nyala.cli.cluster.ClusterOptions;
+import io.nyala.cli.cluster.ClusterSpec;
+import io.nyala.cli.cluster.NodeSpec;
+import io.nyala.cli.cluster.Ports;
+import io.nyala.cli.demo.DemoCommand;
+import io.nyala.cli.demo.SampleScript;
+import io.nyala.daemon.Daemon;
+import io.nyala.daemon.DaemonMain;
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Settings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The workload from which bin/aot-cache records the JDK's AOT cache: all roles in one JVM, the sample queries, and the
+ * common kinds of statement and command. Whatever runs here is loaded and linked before a real node starts.
+ */
+public final class TrainingRun {
+    private static final int WORKER_COUNT = 4;
+    private static final int ROUND_COUNT = 5;
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    private TrainingRun() {}
+
+    /** The argument is an empty directory. */
+    public static void main(String[] arguments) {
+        DaemonMain.configureLogging("info");
+        try {
+            CompletableFuture.runAsync(
+                            () -> runWorkload(Path.of(arguments[0])),
+                            task -> Thread.ofPlatform().start(task))
+                    .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .join();
+        } catch (RuntimeException e) {
+            LoggerFactory.getLogger(TrainingRun.class).error("The training run failed", e);
+            Runtime.getRuntime().halt(1);
+        }
+        System.exit(0);
+    }
+
+    private static void runWorkload(Path root) {
+        try {
+            ClusterDirectory directory = new ClusterDirectory(root);
+            int basePort = Ports.findRandomRange(WORKER_COUNT + 4);
+            ClusterSpec spec = ClusterSpec.create(new ClusterOptions(WORKER_COUNT, 3, basePort, null, Map.of()));
+            directory.writeSpec(spec);
+            List<Daemon> daemons = startDaemons(directory, spec);
+            ClusterLauncher launcher = new ClusterLauncher(directory);
+            launcher.awaitCluster(spec, Map.of());
+            String url = directory.getSqlUrl(spec.getNodes(NodeRole.WORKER).getFirst());
+            runStatements(url);
+            for (NodeSpec node : spec.nodes()) {
+                launcher.fetchPage(node, "/metrics");
+            }
+            NyalaCommand.createCommandLine().execute("cluster", "status", "--dir", root.toString());
+            NyalaCommand.createCommandLine().execute("sql", "--url", url, "-c", "SELECT count(*) FROM shipments");
+            daemons.getFirst().close();
+            createDaemon(directory, spec, spec.nodes().getFirst()).start();
+        } catch (IOException | SQLException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static List<Daemon> startDaemons(ClusterDirectory directory, ClusterSpec spec)
+            throws IOException, InterruptedException {
+        List<Daemon> daemons = new ArrayList<>();
+        for (NodeSpec node : spec.nodes().reversed()) {
+            daemons.addFirst(createDaemon(directory, spec, node));
+            daemons.getFirst().start();
+        }
+        return daemons;
+    }
+
+    private static Daemon createDaemon(ClusterDirectory directory, ClusterSpec spec, NodeSpec node) throws IOException {
+
+        return new Daemon(Settings.load(node.role(), directory.writeNodeConfig(spec, node), Map.of()));
+    }
+
+    private static void runStatements(String url) throws IOException, SQLException {
+        try (Connection connection = ConnectionOptions.openConnection(url, "training");
+                Statement statement = connection.createStatement()) {
+            DemoCommand.runSamples(connection, new PrintWriter(Writer.nullWriter()));
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                for (SampleScript step : SampleScript.readSteps(TrainingRun.class, "training.sql")) {
+                    statement.execute(step.sql());
+                }
+            }
+            connection.getMetaData().getColumns(null, null, "shipments", null).close();
+            connection.getMetaData().getTables(null, null, null, null).close();
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.nyala.daemon.web;
+
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.proto.LatencySlot;
+import io.nyala.daemon.proto.NodeStatus;
+import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.RpcTransport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the status of every node for the web page. */
+public final class ClusterOverview {
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(1500);
+
+    private final RpcTransport transport;
+    private final MembershipService membership;
+    private final LatencyHistory latencyHistory;
+    private final NodeAddress healthAddress;
+    private final List<NodeAddress> catalogAddresses;
+
+    public ClusterOverview(
+            RpcTransport transport, MembershipService membership, LatencyHistory latencyHistory, Settings settings) {
+        this.transport = transport;
+        this.membership = membership;
+        this.latencyHistory = latencyHistory;
+        this.healthAddress = settings.getValue(Setting.HEALTH_ADDRESS);
+        this.catalogAddresses = settings.getValue(Setting.CATALOG_ADDRESSES);
+    }
+
+    /** Makes this node answer the overviews of all workers with its status. */
+    public static void serveStatus(RpcTransport transport, Supplier<NodeStatus> status) {
+        transport.registerHandler(WebMessageTypes.NODE_STATUS, message -> message.respond(status.get()));
+    }
+
+    /** Blocks until all nodes have answered or timed out. */
+    Map<String, Object> collectOverview() {
+        List<WorkerInfo> workers = membership.getView().getWorkers();
+        Map<NodeAddress, CompletableFuture<Optional<NodeStatus>>> answers = new HashMap<>();
+        List<NodeAddress> serviceAddresses = Stream.concat(Stream.of(healthAddress), catalogAddresses.stream())
+                .toList();
+        Stream.concat(
+                        serviceAddresses.stream(),
+                        workers.stream()
+                                .filter(worker -> worker.state() != WorkerState.DEAD)
+                                .map(WorkerInfo::address))
+                .forEach(address -> answers.put(address, requestStatus(address)));
+        Map<NodeAddress, NodeStatus> statuses = new HashMap<>();
+        answers.forEach((address, answer) -> answer.join().ifPresent(status -> statuses.put(address, status)));
+        List<Map<String, Object>> serviceRows = new ArrayList<>();
+        for (NodeAddress address : serviceAddresses) {
+            Map<String, Object> row = describeNode(address, statuses.get(address));
+            row.put("role", (address.equals(healthAddress) ? NodeRole.HEALTH : NodeRole.CATALOG).getLabel());
+            serviceRows.add(row);
+        }
+        List<Map<String, Object>> workerRows = new ArrayList<>();
+        for (WorkerInfo worker : workers) {
+            Map<String, Object> row = describeNode(
+                    worker.address(), worker.state() == WorkerState.DEAD ? null : statuses.get(worker.address()));
+            row.putAll(Map.of(
+                    "name", worker.name(),
+                    "rack", worker.rack(),
+                    "state", worker.state().name().toLowerCase(Locale.ROOT),
+                    "load", worker.load(),
+                    "slow", worker.slow(),
+                    "draining", worker.draining()));
+            workerRows.add(row);
+        }
+        List<LatencySlot> slots = statuses.values().stream()
+                .flatMap(status -> status.getLatencySlotsList().stream())
+                .toList();
+        return Map.of("services", serviceRows, "workers", workerRows, "latency", latencyHistory.summarizeSlots(slots));
+    }
+
+    private CompletableFuture<Optional<NodeStatus>> requestStatus(NodeAddress address) {
+        return transport
+                .getConnection(address, Lane.CONTROL)
+                .request(
+                        WebMessageTypes.NODE_STATUS,
+                        NodeStatus.getDefaultInstance(),
+                        NodeStatus.parser(),
+                        STATUS_TIMEOUT)
+                .handle((status, _) -> Optional.ofNullable(status));
+    }
+
+    private static Map<String, Object> describeNode(NodeAddress address, @Nullable NodeStatus status) {
+        Map<String, Object> row = new HashMap<>(Map.of("address", address, "answered", status != null));
+        if (status != null) {
+            row.putAll(Map.of(
+                    "name", status.getName(),
+                    "metadata_version", status.getMetadataVersion(),
+                    "leader", status.getLeader(),
+                    "running_query_count", status.getRunningQueryCount(),
+                    "connection_count", status.getConnectionCount(),
+                    "query_memory_bytes", status.getQueryMemoryBytes()));
+        }
+        return row;
+    }
+}

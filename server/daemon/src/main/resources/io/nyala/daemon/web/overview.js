@@ -1,0 +1,123 @@
+import { createLineChart } from "./charts.js";
+import * as dom from "./dom.js";
+
+const SEVERITIES = ["bad", "warning", "good"];
+
+/** Returns [severity, text]. */
+function describeWorker(worker) {
+  if (worker.state === "dead") {
+    return ["bad", "dead"];
+  }
+  const problem =
+    (worker.state === "suspect" && "suspect") ||
+    (!worker.answered && "no answer") ||
+    (worker.draining && "stopping") ||
+    (worker.slow && "slow");
+  return problem ? ["warning", problem] : ["good", "alive"];
+}
+
+function describeService(service) {
+  if (!service.answered) {
+    return ["bad", "no answer"];
+  }
+  return ["good", service.role === "health" ? "running" : service.leader ? "leader" : "follower"];
+}
+
+function createBanners({ services, workers }) {
+  const replicas = services.filter((service) => service.role === "catalog");
+  const silentCount = replicas.filter((replica) => !replica.answered).length;
+  const deadCount = workers.filter((worker) => worker.state === "dead").length;
+  const hasLeader = replicas.some((replica) => replica.leader);
+  return [
+    !services.some((service) => service.role === "health" && service.answered) &&
+      dom.createBanner(
+        "bad",
+        "The health service is down. Queries keep running, but no worker is marked dead and new workers cannot join.",
+      ),
+    !hasLeader &&
+      dom.createBanner(
+        "bad",
+        "The catalog service is down. Reads keep running; writes and schema changes are refused.",
+      ),
+    hasLeader &&
+      silentCount > 0 &&
+      dom.createBanner("warning", "A catalog replica is down. If another one fails, writes stop."),
+    deadCount > 0 &&
+      dom.createBanner("warning", `${deadCount} of ${workers.length} workers ${deadCount === 1 ? "is" : "are"} dead.`),
+  ];
+}
+
+export function renderOverview(overview) {
+  const { services, latency } = overview;
+  const version = Math.max(0, ...[...services, ...overview.workers].map((node) => node.metadata_version ?? 0));
+  const getLag = (node) =>
+    node.answered && node.role !== "health" ? dom.formatCount(version - node.metadata_version) : "";
+  const getRank = (worker) => SEVERITIES.indexOf(describeWorker(worker)[0]);
+  const workersByName = overview.workers.toSorted((left, right) => dom.compareNames(left.name, right.name));
+  const workers = workersByName.toSorted((left, right) => getRank(left) - getRank(right));
+  const sumField = (field) => workers.reduce((sum, worker) => sum + (worker[field] ?? 0), 0);
+  const figures = dom.createFigures({
+    "Workers alive": `${workers.filter((worker) => worker.state === "alive").length} of ${workers.length}`,
+    "Running queries": dom.formatCount(sumField("running_query_count")),
+    Connections: dom.formatCount(sumField("connection_count")),
+    "Query memory": dom.formatBytes(sumField("query_memory_bytes")),
+    "Metadata version": dom.formatCount(version),
+  });
+  const cells = workersByName.map((worker) => {
+    const [severity, text] = describeWorker(worker);
+    return dom.createElement("span", { class: severity, title: `${worker.name}: ${text}` });
+  });
+  const workerColumns = [
+    ["Name", (worker) => worker.name],
+    ["State", (worker) => dom.createLabel(...describeWorker(worker))],
+    ["Rack", (worker) => worker.rack],
+    ["Address", (worker) => worker.address],
+    ["Metadata lag", getLag, "number"],
+    ["Load", (worker) => (worker.answered ? dom.formatCount(worker.load) : ""), "number"],
+    ["Queries", (worker) => dom.formatCount(worker.running_query_count), "number"],
+    ["Connections", (worker) => dom.formatCount(worker.connection_count), "number"],
+    ["Query memory", (worker) => dom.formatBytes(worker.query_memory_bytes), "number"],
+  ];
+  const serviceColumns = [
+    ["Service", (service) => service.name ?? service.role],
+    ["State", (service) => dom.createLabel(...describeService(service))],
+    ["Address", (service) => service.address],
+    ["Metadata lag", getLag, "number"],
+  ];
+  return [
+    ...createBanners(overview),
+    dom.createElement("section", { class: "card" }, figures),
+    dom.createElement(
+      "div",
+      { class: "columns" },
+      dom.createCard(
+        "Latency",
+        createLineChart(
+          latency,
+          [
+            ["p50", "p50", "color-0"],
+            ["p99", "p99", "color-1"],
+          ],
+          dom.formatMillis,
+        ),
+      ),
+      dom.createCard(
+        "Statements per second",
+        createLineChart(
+          latency,
+          [
+            ["rate", "all", "color-0"],
+            ["failure_rate", "failed", "bad"],
+          ],
+          dom.roundFigure,
+        ),
+      ),
+    ),
+    dom.createCard(
+      "Workers",
+      dom.createElement("div", { class: "cells" }, cells),
+      dom.createElement("div", { class: "scroll" }, dom.createTable(workerColumns, workers, "No worker has joined.")),
+    ),
+    dom.createCard("Services", dom.createTable(serviceColumns, services, "")),
+  ];
+}

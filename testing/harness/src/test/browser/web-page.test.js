@@ -1,0 +1,74 @@
+// Drives the web page in Chromium. WebPageTest starts the cluster and passes its addresses in the environment.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const { CHROMIUM, WORKER_URL, CATALOG_URL, ADMIN_PASSWORD, SCREENSHOT_DIRECTORY } = process.env;
+const browser = await chromium.launch({ executablePath: CHROMIUM });
+after(() => browser.close());
+
+/** Fails the test on a script error, and on any request to another origin. */
+async function openPage(context, url, user, password) {
+  const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("request", (request) => request.url().startsWith(url) || problems.push(request.url()));
+  context.after(() => assert.deepEqual(problems, []));
+  await page.goto(url);
+  await page.getByLabel("User").fill(user);
+  await page.getByLabel("Password").fill(password);
+  await page.getByRole("button", { name: "Log in" }).click();
+  return page;
+}
+
+async function awaitText(page, text, screenshotName) {
+  await page.getByText(text).first().waitFor();
+  if (screenshotName) {
+    await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${screenshotName}.png`, fullPage: true });
+  }
+}
+
+test("a wrong password shows an error and no data", async (context) => {
+  const page = await openPage(context, WORKER_URL, "admin", "wrong");
+  await awaitText(page, "wrong user name or password", "login");
+  assert.equal(await page.locator("#content").textContent(), "");
+});
+
+test("a catalog replica shows the members, and says that the health service is down", async (context) => {
+  const page = await openPage(context, CATALOG_URL, "admin", ADMIN_PASSWORD);
+  await awaitText(page, "The health service is down", "overview");
+  await awaitText(page, "3 of 3");
+  await page.getByRole("button", { name: "Log out" }).click();
+  await page.reload();
+  await page.getByLabel("Password").waitFor();
+});
+
+test("a user sees neither the statements nor the tables of others", async (context) => {
+  const page = await openPage(context, WORKER_URL, "analyst", "analyst-password");
+  await page.getByRole("link", { name: "Queries" }).click();
+  await awaitText(page, "No statement matches");
+  await page.getByRole("link", { name: "Tables" }).click();
+  await awaitText(page, "No table that you may read matches");
+});
+
+test("an administrator sees tables, replicas and plans, with names as text", async (context) => {
+  const page = await openPage(context, WORKER_URL, "admin", ADMIN_PASSWORD);
+  await page.getByRole("link", { name: "Tables" }).click();
+  await awaitText(page, "public.<b>cargo</b>", "tables");
+  await page.getByRole("link", { name: "Replication" }).click();
+  await awaitText(page, "Every file has three live replicas", "replication");
+  await page.getByRole("link", { name: "Queries" }).click();
+  await page.getByLabel("Filter").fill("group by part");
+  await page.getByRole("link", { name: "GROUP BY part" }).click();
+  await awaitText(page, "Fragments per node", "query");
+  assert.ok((await page.locator("svg rect").count()) >= 2);
+  assert.match(await page.locator("pre").last().textContent(), /Scan/);
+});
+
+test("an administrator cancels a running statement", async (context) => {
+  const page = await openPage(context, WORKER_URL, "admin", ADMIN_PASSWORD);
+  await page.getByRole("link", { name: "Queries" }).click();
+  await awaitText(page, "Cancel", "queries");
+  await page.getByRole("button", { name: "Cancel" }).click();
+  await awaitText(page, "canceled");
+});

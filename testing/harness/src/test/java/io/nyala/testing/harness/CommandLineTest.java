@@ -1,0 +1,137 @@
+package io.nyala.testing.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.cli.ConnectionOptions;
+import io.nyala.cli.NyalaCommand;
+import io.nyala.cli.cluster.Ports;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the nyala command against real processes. */
+@Timeout(180)
+class CommandLineTest {
+    @TempDir
+    Path directory;
+
+    private record Outcome(int status, String output) {}
+
+    @AfterEach
+    void stopCluster() {
+        runCommand("cluster", "stop", "--dir", directory.toString());
+    }
+
+    @Test
+    void clusterWithTlsKeepsItsDataAcrossAStop() throws IOException, SQLException {
+        String root = directory.toString();
+        String parentPid = "parent-pid=" + ProcessHandle.current().pid();
+        String basePort = Integer.toString(Ports.findRandomRange(6));
+        assertThat(runCommand(
+                                "cluster",
+                                "start",
+                                "--dir",
+                                root,
+                                "--workers",
+                                "2",
+                                "--heap",
+                                "256m",
+                                "--base-port",
+                                basePort,
+                                "--tls",
+                                "--set",
+                                parentPid)
+                        .status())
+                .isZero();
+        JsonNode nodes = readStatus();
+        assertThat(nodes.findValuesAsString("role"))
+                .containsExactly("worker", "worker", "health", "catalog", "catalog", "catalog");
+        assertThat(nodes.findValuesAsString("http_url")).allMatch(url -> url.startsWith("https://"));
+        String url = nodes.get(0).get("sql_url").asString();
+        String verifiedUrl = url + "?sslmode=verify-full&sslrootcert=" + directory.resolve("tls/authority.pem");
+        assertThat(runCommand("sql", "--url", verifiedUrl, "-c", "CREATE TABLE kept AS SELECT 42 AS answer")
+                        .status())
+                .isZero();
+        assertThatThrownBy(() -> ConnectionOptions.openConnection(url + "?sslmode=disable", "test"))
+                .isInstanceOf(SQLException.class);
+
+        assertThat(runCommand("cluster", "stop", "--dir", root).output()).contains("Stopped 6 nodes");
+        assertThat(readStatus().findValuesAsString("running")).containsOnly("false");
+        assertThat(runCommand("cluster", "start", "--dir", root, "--catalog-replicas", "1")
+                        .output())
+                .contains("cannot change to 1");
+        assertThat(runCommand("cluster", "start", "--dir", root).status()).isZero();
+        try (Connection connection = ConnectionOptions.openConnection(verifiedUrl, "test")) {
+            assertThat(LocalCluster.executeSql(connection, "SELECT answer FROM kept"))
+                    .containsExactly(List.of("42"));
+        }
+        for (String secretName : List.of("secret", "admin-password")) {
+            String secret = Files.readString(directory.resolve(secretName)).strip();
+            try (Stream<Path> files =
+                    Stream.concat(Files.list(directory.resolve("logs")), Files.list(directory.resolve("run")))) {
+                assertThat(files).allSatisfy(file -> assertThat(file).content().doesNotContain(secret));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            cluster status                        | there is no cluster in
+            cluster start --workers 0             | --workers must be from 1 to 1000
+            cluster start --catalog-replicas 2    | must be 1 or 3
+            cluster start --heap lots             | expected a size such as 512m
+            cluster start --base-port 65530       | --base-port must be from 1 to
+            cluster start --set colour=blue       | unknown setting colour
+            """)
+    void mistakesAreNamedInOneLine(String command, String expectedMessage) {
+        Outcome outcome = runCommand(
+                Stream.concat(Arrays.stream(command.split(" ", -1)), Stream.of("--dir", directory.toString()))
+                        .toArray(String[]::new));
+        assertThat(outcome.status()).isEqualTo(1);
+        assertThat(outcome.output())
+                .startsWith("error: ")
+                .contains(expectedMessage)
+                .doesNotContain("Exception");
+    }
+
+    private JsonNode readStatus() {
+        return new JsonMapper()
+                .readTree(runCommand("cluster", "status", "--dir", directory.toString(), "--json")
+                        .output())
+                .get("nodes");
+    }
+
+    private static Outcome runCommand(String... arguments) {
+        PrintStream originalOutput = System.out;
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        PrintWriter writer = new PrintWriter(output, true, StandardCharsets.UTF_8);
+        System.setOut(new PrintStream(output, true, StandardCharsets.UTF_8));
+        try {
+            int status = NyalaCommand.createCommandLine()
+                    .setOut(writer)
+                    .setErr(writer)
+                    .execute(arguments);
+            return new Outcome(status, output.toString(StandardCharsets.UTF_8));
+        } finally {
+            System.setOut(originalOutput);
+        }
+    }
+}

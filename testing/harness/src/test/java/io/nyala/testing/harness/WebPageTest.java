@@ -1,0 +1,143 @@
+package io.nyala.testing.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests the web page's access rules over HTTP, and the page itself in Chromium. Screenshots go to target. */
+@Timeout(180)
+class WebPageTest {
+    private static final Path MODULE_DIRECTORY = Path.of(System.getProperty("nyala.home"), "testing", "harness");
+    private static final HttpClient CLIENT = HttpClient.newHttpClient();
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws SQLException {
+        cluster = LocalCluster.start(directory, 3);
+        cluster.executeSql(1, "CREATE ROLE analyst LOGIN PASSWORD 'analyst-password'");
+        cluster.executeSql(1, "CREATE TABLE \"<b>cargo</b>\" (id bigint, part bigint) PARTITIONED BY (part)");
+        cluster.executeSql(
+                1, "INSERT INTO \"<b>cargo</b>\" SELECT id, id % 12 FROM generate_series(1, 300000) AS series (id)");
+        cluster.executeSql(1, "SELECT count(DISTINCT id) FROM \"<b>cargo</b>\" GROUP BY part");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void worksInABrowser() throws Exception {
+        Path scriptDirectory = MODULE_DIRECTORY.resolve("src/test/browser");
+        Optional<Path> chromium = Arrays.stream(System.getenv("PATH").split(":", -1))
+                .map(directory -> Path.of(directory, "chromium"))
+                .filter(Files::isExecutable)
+                .findFirst();
+        assumeTrue(
+                chromium.isPresent() && Files.exists(scriptDirectory.resolve("node_modules")),
+                "bin/test installs the browser");
+        cluster.killNodes(LocalCluster.HEALTH);
+        Future<SQLException> endlessQuery = CompletableFuture.supplyAsync(
+                () -> catchThrowableOfType(
+                        SQLException.class,
+                        () -> cluster.executeSql(
+                                2, "SELECT max(id % 7) FROM generate_series(1, 1000000000000) AS series (id)")),
+                Thread::startVirtualThread);
+        ProcessBuilder builder = new ProcessBuilder("node", "--test")
+                .directory(scriptDirectory.toFile())
+                .redirectErrorStream(true);
+        builder.environment()
+                .putAll(Map.of(
+                        "CHROMIUM", chromium.get().toString(),
+                        "WORKER_URL", getUrl("worker-1"),
+                        "CATALOG_URL", getUrl("catalog-1"),
+                        "ADMIN_PASSWORD", cluster.getAdminPassword(),
+                        "SCREENSHOT_DIRECTORY",
+                                MODULE_DIRECTORY.resolve("target/screenshots").toString()));
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+        assertThat(endlessQuery.get().getSQLState()).isEqualTo("57014");
+    }
+
+    @Test
+    void refusesMissingAlteredAndOutdatedLogins() throws Exception {
+        cluster.executeSql(0, "CREATE ROLE visitor LOGIN PASSWORD 'first'");
+        String cookie = logIn("visitor", "first");
+        assertThat(post("page", "page=overview", cookie).statusCode()).isEqualTo(200);
+        assertThat(post("page", "page=overview", "other=1").statusCode()).isEqualTo(401);
+        String adminCookie = cookie.replace(encodeHex("visitor"), encodeHex("analyst"));
+        assertThat(post("page", "page=overview", adminCookie).statusCode()).isEqualTo(401);
+        cluster.executeSql(1, "ALTER ROLE visitor PASSWORD 'second'");
+        assertThat(post("page", "page=overview", cookie).statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void hidesTheDetailsOfAnotherUsersStatement() throws Exception {
+        String form = "page=query&argument="
+                + cluster.executeSql(
+                                0, "SELECT min(query_id) FROM system.queries WHERE text LIKE 'SELECT count(DISTINCT%'")
+                        .getFirst()
+                        .getFirst();
+        assertThat(post("page", form, logIn("admin", cluster.getAdminPassword()))
+                        .body())
+                .contains("cargo");
+        assertThat(post("page", form, logIn("analyst", "analyst-password")).statusCode())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void pagesWithoutALoginNameNoTable() {
+        for (String path : List.of("/", "/health", "/metrics")) {
+            assertThat(cluster.fetchPage("worker-2", path)).isNotEmpty().doesNotContain("cargo");
+        }
+        assertThat(cluster.fetchPage("worker-2", "/../WebFrontend.class")).isEqualTo("not found\n");
+    }
+
+    private static String encodeHex(String text) {
+        return HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String getUrl(String name) {
+        return cluster.getDirectory().getHttpUrl(cluster.getNode(name));
+    }
+
+    private static String logIn(String userName, String password) throws Exception {
+        return post("login", "user=" + userName + "&password=" + password, "other=1")
+                .headers()
+                .firstValue("Set-Cookie")
+                .orElseThrow()
+                .split(";", 2)[0];
+    }
+
+    private static HttpResponse<String> post(String path, String form, String cookie) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(getUrl("worker-1") + "/api/" + path))
+                .header("X-Nyala-Page", "1")
+                .header("Cookie", cookie)
+                .POST(HttpRequest.BodyPublishers.ofString(form))
+                .build();
+        return CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
+    }
+}
