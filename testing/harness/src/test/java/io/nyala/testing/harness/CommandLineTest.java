@@ -86,8 +86,10 @@ class CommandLineTest {
         for (String secretName : List.of("secret", "admin-password")) {
             String secret = Files.readString(directory.resolve(secretName)).strip();
             try (Stream<Path> files =
-                    Stream.concat(Files.list(directory.resolve("logs")), Files.list(directory.resolve("run")))) {
-                assertThat(files).allSatisfy(file -> assertThat(file).content().doesNotContain(secret));
+                    Files.find(directory, 2, (file, _) -> file.toString().matches(".*\\.(log|conf|jvm)"))) {
+                assertThat(files)
+                        .isNotEmpty()
+                        .allSatisfy(file -> assertThat(file).content().doesNotContain(secret));
             }
         }
     }
