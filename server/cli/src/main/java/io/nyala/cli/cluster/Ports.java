@@ -17,7 +17,7 @@ public final class Ports {
     }
 
     /** Returns the first port, from startPort up, that begins portCount consecutive free ports. */
-    static int findFreeRange(int startPort, int portCount) {
+    public static int findFreeRange(int startPort, int portCount) {
         int firstPort = startPort;
         for (int port = startPort; port < firstPort + portCount; port++) {
             if (port > MAX_PORT) {
