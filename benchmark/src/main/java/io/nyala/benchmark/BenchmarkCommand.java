@@ -1,5 +1,6 @@
 package io.nyala.benchmark;
 
+import io.nyala.benchmark.client.ClientPathsCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.metadata.MetadataCommand;
 import io.nyala.benchmark.tpc.TpcCommand;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
+            ClientPathsCommand.class,
             FreightCommand.class,
             MetadataCommand.class,
             TpcCommand.class,
