@@ -3,6 +3,7 @@ package io.nyala.benchmark;
 import io.nyala.benchmark.client.ClientPathsCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.metadata.MetadataCommand;
+import io.nyala.benchmark.kernel.KernelCommand;
 import io.nyala.benchmark.tpc.TpcCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
             ClientPathsCommand.class,
             FreightCommand.class,
             MetadataCommand.class,
+            KernelCommand.class,
             TpcCommand.class,
         })
 public final class BenchmarkCommand {

@@ -1,11 +1,13 @@
 package io.nyala.function;
 
+import static io.nyala.common.SqlState.CANNOT_COERCE;
 import static io.nyala.common.SqlState.DATATYPE_MISMATCH;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.cast.CastRules;
 import io.nyala.function.cast.Coercions;
 import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.cast.TypeCategory;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
@@ -63,13 +65,22 @@ public final class TypeCoercion {
     public static DataType findCommonType(String construct, List<? extends Expression> expressions) {
         DataType type = CommonTypes.findCommonType(expressions);
         if (type == null) {
-            String typeNames = expressions.stream()
+            List<DataType> types = expressions.stream()
                     .map(expression -> CommonTypes.removeModifiers(expression.type()))
                     .filter(candidate -> candidate.kind() != TypeKind.UNKNOWN)
-                    .map(DataType::toString)
                     .distinct()
-                    .collect(Collectors.joining(" and "));
-            throw new NyalaException(DATATYPE_MISMATCH, construct + " types " + typeNames + " cannot be matched");
+                    .toList();
+            boolean hasOneCategory = types.stream()
+                            .map(DataType::kind)
+                            .map(TypeCategory::of)
+                            .distinct()
+                            .count()
+                    == 1;
+            throw new NyalaException(
+                    hasOneCategory ? CANNOT_COERCE : DATATYPE_MISMATCH,
+                    construct + " types "
+                            + types.stream().map(DataType::toString).collect(Collectors.joining(" and "))
+                            + " cannot be matched");
         }
         return type;
     }

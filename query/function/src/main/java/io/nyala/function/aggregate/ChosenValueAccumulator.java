@@ -20,7 +20,7 @@ public final class ChosenValueAccumulator extends StrictAccumulator {
 
     private int[] entryIndexes = new int[0];
 
-    /** direction is -1 for the least value, 1 for the greatest and 0 for the first. */
+    /** direction is -1 for the least value, 1 for the greatest and 0 for the first. The last of equal extremes wins. */
     public ChosenValueAccumulator(DataType type, int direction) {
         this.type = type;
         this.direction = direction;
@@ -56,7 +56,7 @@ public final class ChosenValueAccumulator extends StrictAccumulator {
                                                     row,
                                                     entry < 0 ? values : storedValues,
                                                     entry < 0 ? ~entry : entry)
-                                    > 0)) {
+                                    >= 0)) {
                 changedGroups[changedCount] = group;
                 changedCount += entry < 0 ? 0 : 1;
                 entryIndexes[group] = ~row;

@@ -8,9 +8,11 @@ import io.nyala.function.kernel.DecimalKernels;
 import io.nyala.function.kernel.PrimitiveKernels;
 import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.kernel.Vectors;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
 import io.nyala.function.text.ColumnText;
+import io.nyala.function.text.PlainTextParser;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
@@ -18,6 +20,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.TypeKind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a cast to a primitive loop, or to ValueCasts if it has none. */
 public final class CastKernels {
@@ -41,6 +44,18 @@ public final class CastKernels {
                 FlatVector result = DecimalKernels.convertToDoubles(arguments[0], source.scale(), rowCount);
                 return result != null ? result : boxedKernel.evaluateRows(arguments, rowCount);
             };
+        }
+        if (source.kind() == TypeKind.DOUBLE
+                && target.isFixedNumeric()
+                && target.scale() <= DataType.MAX_LONG_PRECISION) {
+            return (arguments, rowCount) -> {
+                FlatVector result = scaleDoubles((DoubleVector) arguments[0], target, rowCount);
+                return result != null ? result : boxedKernel.evaluateRows(arguments, rowCount);
+            };
+        }
+        if (source.kind().isCharacter() && PlainTextParser.supportsType(target)) {
+            return (arguments, rowCount) ->
+                    PlainTextParser.parseVector((BytesVector) arguments[0], target, rowCount, context);
         }
         if (source.kind().isFloatingPoint() && target.kind().isInteger()) {
             return (arguments, rowCount) -> roundDoubles((DoubleVector) arguments[0], target.kind(), rowCount);
@@ -69,6 +84,29 @@ public final class CastKernels {
             }
         }
         return new LongVector(result, input.nulls(), rowCount);
+    }
+
+    /**
+     * PostgreSQL rounds a double to 15 digits before it rounds to the scale. Below 10^13 that matters only for a value
+     * near the middle of two results, which takes the exact path. Returns null if some value is larger.
+     */
+    private static @Nullable FlatVector scaleDoubles(DoubleVector input, DataType target, int rowCount) {
+        double factor = (double) Decimals.getPowerOfTen(target.scale());
+        double limit = (double) Decimals.getPowerOfTen(Math.min(target.precision(), 13)) - 1;
+        long[] result = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            double scaled = input.isNull(row) ? 0 : input.values()[row] * factor;
+            double rounded = Math.rint(scaled);
+            if (!(Math.abs(scaled) < limit)) {
+                return null;
+            }
+            result[row] = 0.5 - Math.abs(scaled - rounded) > Math.abs(scaled) * 1e-14
+                    ? (long) rounded
+                    : Decimals.fitValue(Decimals.convertDouble(input.values()[row], 15), target)
+                            .unscaledValue()
+                            .longValue();
+        }
+        return Vectors.wrapLongs(target, result, input.nulls(), rowCount);
     }
 
     private static int getMaxLength(BytesVector input, int rowCount) {

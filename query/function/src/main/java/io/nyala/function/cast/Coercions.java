@@ -52,7 +52,7 @@ public final class Coercions {
             if (value == null) {
                 return new Literal(null, target);
             }
-            if (canConvertEarly(value, source, target)) {
+            if (canConvertEarly(literal, target)) {
                 return new Literal(ValueCasts.castValue(value, source, target, truncatesText, NO_SESSION), target);
             }
         }
@@ -125,13 +125,17 @@ public final class Coercions {
                 : coerceExpression(operand, type, CoercionContext.IMPLICIT);
     }
 
-    private static boolean canConvertEarly(Object value, DataType source, DataType target) {
-        if (source.kind() != TypeKind.UNKNOWN) {
-            return !CastRules.canFail(source, target);
+    private static boolean canConvertEarly(Literal literal, DataType target) {
+        if (!(literal.type().kind() == TypeKind.UNKNOWN && literal.value() instanceof String text)) {
+            return !CastRules.canFail(
+                    target.isFixedNumeric() && literal.type().kind().isInteger()
+                            ? getNumericType(literal)
+                            : literal.type(),
+                    target);
         }
         TypeKind kind = (target.kind() == TypeKind.ARRAY ? target.getElementType() : target).kind();
         if (TypeCategory.of(kind) == TypeCategory.DATETIME) {
-            return kind != TypeKind.TIMESTAMPTZ && !DateTimeParser.refersToCurrentTime((String) value);
+            return kind != TypeKind.TIMESTAMPTZ && !DateTimeParser.refersToCurrentTime(text);
         }
         return !TypeCategory.isObjectName(kind);
     }

@@ -34,10 +34,14 @@ public final class ValueCasts {
             return value;
         }
         if (target.kind().isCharacter()) {
-            return applyLength(convertToText(value, source, context), target, truncatesText);
+            boolean keepsText = value instanceof String || (value instanceof Boolean && target.kind() != TypeKind.NAME);
+            return applyLength(
+                    keepsText ? value.toString() : ValueText.formatValue(source, value, context),
+                    target,
+                    truncatesText);
         }
         if (source.kind().isCharacter() || source.kind() == TypeKind.UNKNOWN) {
-            return ValueText.parseValue(target, (String) value, truncatesText, context);
+            return ValueText.parseValue(target, ValueText.formatValue(source, value, context), truncatesText, context);
         }
         return switch (target.kind()) {
             case BOOLEAN -> (Long) value != 0;
@@ -88,12 +92,6 @@ public final class ValueCasts {
             case TIMESTAMP -> micros -> Timestamps.checkTimestamp(zone.toLocal(micros));
             default -> zone::toUtc;
         };
-    }
-
-    private static String convertToText(Object value, DataType source, EvaluationContext context) {
-        return value instanceof String || value instanceof Boolean
-                ? value.toString()
-                : ValueText.formatValue(source, value, context);
     }
 
     private static String stripTrailingSpaces(String text) {

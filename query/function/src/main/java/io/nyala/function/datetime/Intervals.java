@@ -92,7 +92,7 @@ public final class Intervals {
     private static Interval scaleFields(Interval value, DoubleUnaryOperator scaler) {
         double months = scaler.applyAsDouble(value.months());
         double days = scaler.applyAsDouble(value.days());
-        if (!(Math.abs(months) <= Integer.MAX_VALUE && Math.abs(days) <= Integer.MAX_VALUE)) {
+        if (!(months >= -0x1p31 && months < 0x1p31 && days >= -0x1p31 && days < 0x1p31)) {
             throw createRangeError();
         }
         double monthDays = roundSixDecimals((months - (int) months) * DAYS_PER_MONTH);

@@ -70,9 +70,13 @@ public final class Timestamps {
         return addMicros(result, interval.micros());
     }
 
+    public static long countElapsedMicros(long end, long start) {
+        return Intervals.computeExactly(() -> Math.subtractExact(end, start));
+    }
+
     /** Returns the difference in days of 24 hours and microseconds. */
     public static Interval subtractTimestamps(long left, long right) {
-        long micros = Intervals.computeExactly(() -> Math.subtractExact(left, right));
+        long micros = countElapsedMicros(left, right);
         return new Interval(0, (int) (micros / MICROS_PER_DAY), micros % MICROS_PER_DAY);
     }
 
@@ -105,9 +109,11 @@ public final class Timestamps {
         if (strideMicros <= 0) {
             throw new NyalaException(DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
         }
-        return addMicros(
-                timestamp,
-                -Math.floorMod(Intervals.computeExactly(() -> Math.subtractExact(timestamp, origin)), strideMicros));
+        return addMicros(timestamp, -Math.floorMod(countElapsedMicros(timestamp, origin), strideMicros));
+    }
+
+    public static NyalaException createInfinityError() {
+        return new NyalaException(FEATURE_NOT_SUPPORTED, "infinite dates and timestamps are not supported");
     }
 
     public static NyalaException createRangeError() {

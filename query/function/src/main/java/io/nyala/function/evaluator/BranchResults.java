@@ -1,42 +1,78 @@
 package io.nyala.function.evaluator;
 
-import io.nyala.vector.ArrayGather;
+import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.PhysicalType;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import org.jspecify.annotations.Nullable;
 
-/** Combines the results of the branches of CASE or COALESCE, each of which covers some rows of a frame. */
+/**
+ * Combines the results of the branches of CASE or COALESCE, each of which covers some rows of a frame. 64-bit values
+ * are scattered into one array. Others are appended to a builder and gathered at the end.
+ */
 final class BranchResults {
     private final Frame frame;
-    private final VectorBuilder entries;
-    /** For each row of the frame's batch, the index of its result in entries. */
-    private final int[] entryIndexes;
+    private final DataType type;
+    private final @Nullable VectorBuilder entries;
+    /** For each row of the frame's batch, its value, or with a builder the index of its entry. */
+    private final long[] results;
+
+    private boolean @Nullable [] nulls;
 
     BranchResults(Frame frame, DataType type) {
         this.frame = frame;
-        this.entries = VectorBuilder.create(type, 0);
-        this.entryIndexes = new int[frame.getBatch().rowCount()];
+        this.type = type;
+        entries = type.getPhysicalType() == PhysicalType.LONG ? null : VectorBuilder.create(type, frame.getRowCount());
+        results = new long[frame.getBatch().rowCount()];
     }
 
     /** Sets the result of each of rows to the corresponding entry of values. Replaces any earlier result. */
     void setResults(int[] rows, int rowCount, Vector values) {
-        int firstEntry = entries.size();
         int step = values instanceof ConstantVector ? 0 : 1;
-        entries.appendVector(
-                values instanceof ConstantVector constant ? new ConstantVector(constant.value(), 1) : values);
+        FlatVector flatValues = values instanceof ConstantVector constant
+                ? Vectors.truncateVector(constant.value(), 1)
+                : values.toFlat();
+        if (entries == null) {
+            scatterLongs(rows, rowCount, Vectors.getLongs(flatValues), step);
+            scatterNulls(rows, rowCount, flatValues.nulls(), step);
+            return;
+        }
+        int firstEntry = entries.size();
+        entries.appendVector(flatValues);
         for (int index = 0; index < rowCount; index++) {
-            entryIndexes[rows[index]] = firstEntry + index * step;
+            results[rows[index]] = firstEntry + (long) index * step;
         }
     }
 
     Vector buildVector() {
         int rowCount = frame.getRowCount();
-        return entries.build()
-                .gatherRows(
-                        frame.hasAllRows()
-                                ? entryIndexes
-                                : ArrayGather.gatherInts(entryIndexes, frame.getRows(), rowCount),
-                        rowCount);
+        int[] rows = frame.getRows();
+        if (entries == null) {
+            FlatVector batchResults = Vectors.wrapLongs(type, results, nulls, results.length);
+            return frame.hasAllRows() ? batchResults : batchResults.gatherRows(rows, rowCount);
+        }
+        int[] entryIndexes = new int[rowCount];
+        for (int index = 0; index < rowCount; index++) {
+            entryIndexes[index] = (int) results[rows[index]];
+        }
+        return entries.build().gatherRows(entryIndexes, rowCount);
+    }
+
+    private void scatterLongs(int[] rows, int rowCount, long[] values, int step) {
+        for (int index = 0; index < rowCount; index++) {
+            results[rows[index]] = values[index * step];
+        }
+    }
+
+    private void scatterNulls(int[] rows, int rowCount, boolean @Nullable [] sourceNulls, int step) {
+        if (nulls == null && sourceNulls != null) {
+            nulls = new boolean[results.length];
+        }
+        for (int index = 0; nulls != null && index < rowCount; index++) {
+            nulls[rows[index]] = sourceNulls != null && sourceNulls[index * step];
+        }
     }
 }

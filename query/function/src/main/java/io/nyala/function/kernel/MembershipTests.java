@@ -31,7 +31,9 @@ public final class MembershipTests {
         FlatVector members = builder.build();
         int flip = isNegated ? 1 : 0;
         if (members instanceof BytesVector bytes) {
-            return new BytesSet(bytes, flip);
+            return bytes.size() == 1
+                    ? new SingleText(bytes.data(), bytes.starts()[0], bytes.lengths()[0], flip)
+                    : new BytesSet(bytes, flip);
         }
         if (members instanceof LongVector || members instanceof DoubleVector) {
             long[] keys = Arrays.copyOf(
@@ -92,8 +94,30 @@ public final class MembershipTests {
         }
     }
 
+    private record SingleText(byte[] data, int start, int length, int flip) implements ValueTest {
+        @Override
+        public int selectRows(FlatVector values, int[] rows, int rowCount, int[] selectedRows) {
+            BytesVector bytes = (BytesVector) values;
+            int selectedCount = 0;
+            for (int index = 0; index < rowCount; index++) {
+                int row = rows[index];
+                int rowLength = bytes.lengths()[row];
+                // Comparing the contents first avoids a branch on the length, which is often equal.
+                boolean isEqual =
+                        Utf8.areEqual(bytes.data(), bytes.starts()[row], data, start, Math.min(length, rowLength))
+                                && rowLength == length;
+                selectedRows[selectedCount] = row;
+                selectedCount += (isEqual ? 1 : 0) ^ flip;
+            }
+            return selectedCount;
+        }
+    }
+
     /** An open-addressing table of member indexes plus one, at most a quarter full. */
     private static final class BytesSet implements ValueTest {
+        /** A sparse table makes the branch on an empty slot predictable. */
+        private static final int MIN_SLOT_COUNT = 256;
+
         private final BytesVector members;
         private final int flip;
         private final int[] slots;
@@ -103,7 +127,7 @@ public final class MembershipTests {
         BytesSet(BytesVector members, int flip) {
             this.members = members;
             this.flip = flip;
-            slots = new int[Integer.highestOneBit(members.size()) * 8];
+            slots = new int[Math.max(MIN_SLOT_COUNT, Integer.highestOneBit(members.size()) * 8)];
             for (int member = 0; member < members.size(); member++) {
                 slots[findSlot(members.data(), members.starts()[member], members.lengths()[member])] = member + 1;
                 lengthMask |= 1L << members.lengths()[member];
@@ -129,9 +153,9 @@ public final class MembershipTests {
         private int findSlot(byte[] data, int start, int length) {
             int slot = (int) Utf8.hashBytes(data, start, length) & (slots.length - 1);
             while (slots[slot] != 0) {
-                int memberStart = members.starts()[slots[slot] - 1];
-                int memberEnd = memberStart + members.lengths()[slots[slot] - 1];
-                if (Arrays.equals(data, start, start + length, members.data(), memberStart, memberEnd)) {
+                int member = slots[slot] - 1;
+                if (members.lengths()[member] == length
+                        && Utf8.areEqual(data, start, members.data(), members.starts()[member], length)) {
                     break;
                 }
                 slot = (slot + 1) & (slots.length - 1);

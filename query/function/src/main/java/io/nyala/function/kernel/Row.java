@@ -23,6 +23,9 @@ public final class Row {
     private final CallSite site;
     private final DataType[] types;
     private final @Nullable Object[] literals;
+    /** The arguments of the current row that have been read. */
+    private final @Nullable Object[] boxedValues;
+
     private FlatVector[] vectors = new FlatVector[0];
     private int rowIndex;
     private @Nullable Object cachedKey;
@@ -32,6 +35,7 @@ public final class Row {
         this.site = site;
         types = CallSite.getTypes(site.arguments()).toArray(new DataType[0]);
         literals = new Object[types.length];
+        boxedValues = new Object[types.length];
         for (int index = 0; index < types.length; index++) {
             literals[index] = site.findLiteral(index);
         }
@@ -67,8 +71,13 @@ public final class Row {
         if (argumentIndex >= types.length) {
             return null;
         }
-        Object literal = literals[argumentIndex];
-        return literal != null ? literal : vectors[argumentIndex].getValue(types[argumentIndex], rowIndex);
+        if (literals[argumentIndex] != null) {
+            return literals[argumentIndex];
+        }
+        if (boxedValues[argumentIndex] == null) {
+            boxedValues[argumentIndex] = vectors[argumentIndex].getValue(types[argumentIndex], rowIndex);
+        }
+        return boxedValues[argumentIndex];
     }
 
     /** Returns all arguments, with null for NULL. */
@@ -149,5 +158,6 @@ public final class Row {
     public void setPosition(FlatVector[] newVectors, int newRowIndex) {
         vectors = newVectors;
         rowIndex = newRowIndex;
+        Arrays.fill(boxedValues, null);
     }
 }

@@ -59,8 +59,7 @@ public final class StringKernels {
             int prefixStart = prefixes.starts()[row];
             int length = prefixes.lengths()[row];
             boolean isPrefix = length <= input.lengths()[row]
-                    && Arrays.equals(
-                            input.data(), start, start + length, prefixes.data(), prefixStart, prefixStart + length);
+                    && Utf8.areEqual(input.data(), start, prefixes.data(), prefixStart, length);
             result[row] = isPrefix ? 1 : 0;
         }
         return new LongVector(result, Vectors.mergeNulls(arguments, rowCount), rowCount);

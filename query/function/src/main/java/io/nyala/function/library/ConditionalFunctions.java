@@ -3,11 +3,13 @@ package io.nyala.function.library;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.CoercionContext;
+import io.nyala.function.TypeCoercion;
 import io.nyala.function.cast.Coercions;
 import io.nyala.function.cast.CommonTypes;
 import io.nyala.function.cast.TypeCategory;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Case;
 import io.nyala.function.expression.Expression.Coalesce;
 import io.nyala.function.expression.Expression.Comparison;
@@ -22,6 +24,7 @@ import io.nyala.vector.TypeKind;
 import io.nyala.vector.VectorBuilder;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 
 /** Functions that choose among their arguments. */
 final class ConditionalFunctions {
@@ -29,24 +32,20 @@ final class ConditionalFunctions {
 
     static {
         FUNCTIONS
-                .declare("coalesce(T...) T", "The first argument that is not NULL. Later arguments are not evaluated.")
-                .rewriteCall(arguments ->
-                        new Coalesce(arguments, arguments.getFirst().type()));
+                .declare(
+                        "coalesce(anycomparable...) any",
+                        "The first argument that is not NULL. Later arguments are not evaluated.")
+                .rewriteCall(arguments -> {
+                    List<Expression> operands = TypeCoercion.coerceToCommonType("COALESCE", arguments);
+                    return new Coalesce(operands, operands.getFirst().type());
+                });
         FUNCTIONS
                 .declare(
                         "nullif(anycomparable, anycomparable) any",
                         "NULL if the arguments are equal, and otherwise the first.")
                 .rewriteCall(arguments -> buildNullIf(arguments.get(0), arguments.get(1)));
-        FUNCTIONS
-                .declare("greatest(T...) T", "The largest argument that is not NULL.")
-                .acceptNulls()
-                .markInfallible()
-                .bindKernel(site -> bindExtreme(site.resultType(), ComparisonOperator.GREATER));
-        FUNCTIONS
-                .declare("least(T...) T", "The smallest argument that is not NULL.")
-                .acceptNulls()
-                .markInfallible()
-                .bindKernel(site -> bindExtreme(site.resultType(), ComparisonOperator.LESS));
+        declareExtreme("greatest", "The largest argument that is not NULL.", ComparisonOperator.GREATER);
+        declareExtreme("least", "The smallest argument that is not NULL.", ComparisonOperator.LESS);
         FUNCTIONS
                 .declare("num_nulls(any...) int4", "The number of arguments that are NULL.")
                 .acceptNulls()
@@ -65,6 +64,19 @@ final class ConditionalFunctions {
     }
 
     private ConditionalFunctions() {}
+
+    private static void declareExtreme(String name, String description, ComparisonOperator operator) {
+        FUNCTIONS
+                .declare(name + "(anycomparable...) any", description)
+                .acceptNulls()
+                .markInfallible()
+                .rewriteCall(arguments -> {
+                    List<Expression> operands =
+                            TypeCoercion.coerceToCommonType(name.toUpperCase(Locale.ROOT), arguments);
+                    return new Call(name, operands, operands.getFirst().type());
+                })
+                .bindKernel(site -> bindExtreme(site.resultType(), operator));
+    }
 
     /** The result has the type of the left operand of the equality operator that PostgreSQL would choose. */
     private static Expression buildNullIf(Expression value, Expression other) {

@@ -9,9 +9,11 @@ import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.datetime.Timestamps;
 import io.nyala.function.datetime.ZoneNames;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.kernel.CallSite;
+import io.nyala.function.kernel.DecimalKernels;
 import io.nyala.function.kernel.PrimitiveKernels;
 import io.nyala.function.kernel.Row;
 import io.nyala.function.kernel.RowKernel;
@@ -23,6 +25,8 @@ import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.TypeKind;
 import java.math.BigDecimal;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +44,18 @@ final class DateTimeFieldFunctions {
                 .declare(
                         "extract(text, N) numeric for date time timestamp timestamptz interval",
                         "extract(field FROM value): a field such as year, dow or epoch.")
-                .deriveResultType(arguments ->
-                        getFieldType(arguments.get(0), arguments.get(1).type().kind()))
+                .rewriteCall(arguments -> buildExtract(arguments.get(0), arguments.get(1)))
                 .bindKernel(DateTimeFieldFunctions::bindExtract);
+        FUNCTIONS
+                .declare(
+                        "$elapsed_seconds(N, N) numeric for timestamp timestamptz",
+                        "extract(epoch FROM first - second).")
+                .markInternal()
+                .bindKernel(_ -> {
+                    ScalarKernel subtraction = PrimitiveKernels.combineLongs(Timestamps::countElapsedMicros);
+                    return (arguments, rowCount) ->
+                            DecimalKernels.widenVector(subtraction.evaluateRows(arguments, rowCount));
+                });
         FUNCTIONS
                 .declare(
                         "date_part(text, N) float8 for time timestamp timestamptz interval",
@@ -74,6 +87,22 @@ final class DateTimeFieldFunctions {
     }
 
     private DateTimeFieldFunctions() {}
+
+    /** The epoch of a difference of timestamps is computed without a boxed interval in between. */
+    private static Expression buildExtract(Expression field, Expression value) {
+        if (field instanceof Literal(String name, var _)
+                && DateField.findField(name) == DateField.EPOCH
+                && value instanceof Call(String symbol, List<Expression> operands, var _)
+                && symbol.equals("-")
+                && EnumSet.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ)
+                        .contains(operands.getLast().type().kind())) {
+            return new Call("$elapsed_seconds", operands, getFieldType(field, TypeKind.TIMESTAMP));
+        }
+        return new Call(
+                "extract",
+                List.of(field, value),
+                getFieldType(field, value.type().kind()));
+    }
 
     /** Every constant field has a fixed scale, except the Julian date of a timestamp. */
     private static DataType getFieldType(Expression name, TypeKind kind) {

@@ -129,7 +129,9 @@ final class DateTimeFunctions {
                 .evaluateRows(row -> {
                     double seconds = Math.floor(row.getDouble(0));
                     if (!(Math.abs(seconds) * MICROS_PER_SECOND < 0x1p63)) {
-                        throw Timestamps.createRangeError();
+                        throw Double.isInfinite(seconds)
+                                ? Timestamps.createInfinityError()
+                                : Timestamps.createRangeError();
                     }
                     return Timestamps.checkTimestamp(((long) seconds) * MICROS_PER_SECOND
                             + Intervals.roundMicros((row.getDouble(0) - seconds) * MICROS_PER_SECOND));

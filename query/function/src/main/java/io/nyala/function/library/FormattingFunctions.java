@@ -79,9 +79,12 @@ final class FormattingFunctions {
             case Double value when !Double.isFinite(value) -> throw Decimals.createNonFiniteError();
             case Double value ->
                 getNumberTemplate(row)
-                        .formatNumber(new BigDecimal(value), row.getType(0).kind() == TypeKind.REAL ? 6 : 15);
-            case Long value -> getNumberTemplate(row).formatNumber(BigDecimal.valueOf(value), Integer.MAX_VALUE);
-            default -> getNumberTemplate(row).formatNumber(row.getNumeric(0), Integer.MAX_VALUE);
+                        .formatNumber(
+                                new BigDecimal(value),
+                                Math.copySign(1, value) < 0,
+                                row.getType(0).kind() == TypeKind.REAL ? 6 : 15);
+            case Long value -> getNumberTemplate(row).formatNumber(BigDecimal.valueOf(value), false, Integer.MAX_VALUE);
+            default -> getNumberTemplate(row).formatNumber(row.getNumeric(0), false, Integer.MAX_VALUE);
         };
     }
 

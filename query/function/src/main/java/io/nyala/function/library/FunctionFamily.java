@@ -31,7 +31,7 @@ public enum FunctionFamily {
             now current_timestamp transaction_timestamp statement_timestamp clock_timestamp current_date localtimestamp \
             localtime make_date make_time make_timestamp make_timestamptz make_interval to_timestamp timezone isfinite"""),
     DATETIME_ARITHMETIC("Date and time arithmetic", "+ - * / age justify_days justify_hours justify_interval overlaps"),
-    DATETIME_FIELD("Date and time fields", "extract date_part date_trunc date_bin"),
+    DATETIME_FIELD("Date and time fields", "extract $elapsed_seconds date_part date_trunc date_bin"),
     FORMATTING("Formatting", "to_char to_date to_timestamp to_number format pg_size_pretty"),
     ARRAY("Arrays", """
             $array $row $field $subscript $slice $any || @> <@ && cardinality array_length array_upper array_lower \

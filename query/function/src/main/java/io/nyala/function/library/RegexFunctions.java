@@ -3,7 +3,6 @@ package io.nyala.function.library;
 import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 
 import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
 import io.nyala.common.NyalaException;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
@@ -40,7 +39,7 @@ final class RegexFunctions {
                         "The groups of the first match, or the match if there are none.")
                 .evaluateRows(row -> {
                     Matcher matcher = createMatcher(row, row.getString(2, ""));
-                    return matcher.find() ? getGroups(matcher) : null;
+                    return findNext(matcher, row) ? getGroups(matcher) : null;
                 });
         FUNCTIONS
                 .declare(
@@ -54,7 +53,7 @@ final class RegexFunctions {
                         "The first group of the first match, or the match if there is none.")
                 .evaluateRows(row -> {
                     Matcher matcher = createMatcher(row, "");
-                    return matcher.find() ? getGroups(matcher).getFirst() : null;
+                    return findNext(matcher, row) ? getGroups(matcher).getFirst() : null;
                 });
         FUNCTIONS
                 .declare(
@@ -66,7 +65,7 @@ final class RegexFunctions {
                 .evaluateRows(row -> {
                     Matcher matcher = createMatcher(row, row.getString(3, ""));
                     int count = 0;
-                    for (boolean isFound = findOccurrence(matcher, row, 1); isFound; isFound = matcher.find()) {
+                    for (boolean isFound = findOccurrence(matcher, row, 1); isFound; isFound = findNext(matcher, row)) {
                         count++;
                     }
                     return count;
@@ -130,9 +129,23 @@ final class RegexFunctions {
     }
 
     private static Matcher createMatcher(Row row, String flags) {
-        Pattern pattern = row.compileCached(
-                List.of(row.getString(1), flags), key -> RegexCompiler.compilePattern(key.get(0), key.get(1)));
-        return pattern.matcher(row.getString(0));
+        return row.compileCached(
+                        List.of(row.getString(1), flags),
+                        key -> RegexCompiler.compilePattern(key.get(0), key.get(1))
+                                .matcher(""))
+                .reset(row.getString(0));
+    }
+
+    /** After an empty match the matcher advances by one char, which may be half of a surrogate pair. */
+    private static boolean findNext(Matcher matcher, Row row) {
+        boolean isFound = matcher.find();
+        if (isFound && matcher.start() == matcher.end()) {
+            String text = row.getString(0);
+            return matcher.start() == text.length()
+                    || !Character.isLowSurrogate(text.charAt(matcher.start()))
+                    || matcher.find();
+        }
+        return isFound;
     }
 
     private static List<String> getGroups(Matcher matcher) {
@@ -144,7 +157,7 @@ final class RegexFunctions {
     private static Iterator<?> iterateMatches(Row row) {
         String flags = row.getString(2, "");
         Matcher matcher = createMatcher(row, flags.replace("g", ""));
-        return Stream.generate(() -> matcher.find() ? getGroups(matcher) : null)
+        return Stream.generate(() -> findNext(matcher, row) ? getGroups(matcher) : null)
                 .takeWhile(Objects::nonNull)
                 .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
                 .iterator();
@@ -156,7 +169,9 @@ final class RegexFunctions {
         Matcher matcher = createMatcher(row, flags.replace("g", ""));
         StringBuilder result = new StringBuilder();
         int copiedEnd = 0;
-        for (boolean isFound = matcher.find(); isFound; isFound = flags.contains("g") && matcher.find()) {
+        for (boolean isFound = findNext(matcher, row);
+                isFound;
+                isFound = flags.contains("g") && findNext(matcher, row)) {
             appendReplacement(result.append(text, copiedEnd, matcher.start()), row.getString(2), matcher);
             copiedEnd = matcher.end();
         }
@@ -185,7 +200,7 @@ final class RegexFunctions {
         boolean isFound = start <= text.codePointCount(0, text.length())
                 && matcher.find(TextFunctions.skipCodePoints(text, start));
         for (int count = 1; isFound && count < occurrence; count++) {
-            isFound = matcher.find();
+            isFound = findNext(matcher, row);
         }
         return isFound;
     }
@@ -213,7 +228,7 @@ final class RegexFunctions {
         Matcher matcher = createMatcher(row, row.getString(2, ""));
         List<String> fields = new ArrayList<>();
         int fieldStart = 0;
-        while (matcher.find()) {
+        while (findNext(matcher, row)) {
             if (matcher.start() < text.length() && matcher.end() > fieldStart) {
                 fields.add(text.substring(fieldStart, matcher.start()));
                 fieldStart = matcher.end();

@@ -157,6 +157,11 @@ public final class Decimals {
     }
 
     private static int getLeadingDigit(BigDecimal value) {
-        return Math.abs(value.scaleByPowerOfTen(-4 * getWeight(value)).intValue());
+        int shift = value.scale() + 4 * getWeight(value);
+        if (value.precision() > DataType.MAX_LONG_PRECISION || value.signum() == 0) {
+            return Math.abs(value.scaleByPowerOfTen(value.scale() - shift).intValue());
+        }
+        long magnitude = Math.abs(value.scaleByPowerOfTen(value.scale()).longValue());
+        return (int) (shift >= 0 ? magnitude / getPowerOfTen(shift) : magnitude * getPowerOfTen(-shift));
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.function.template;
 
+import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
 import static io.nyala.common.SqlState.INVALID_DATETIME_FORMAT;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_HOUR;
@@ -65,8 +66,9 @@ public final class DateFormatter {
                 output.append(element.text());
             } else if (!appendTimeField(element) && !appendDateField(element)) {
                 if (isInterval) {
+                    boolean isNumeric = element.keyword().matches("W+|Q|J|RM|IW|IDDD|IY*");
                     throw new NyalaException(
-                            INVALID_DATETIME_FORMAT,
+                            isNumeric ? FEATURE_NOT_SUPPORTED : INVALID_DATETIME_FORMAT,
                             "invalid format specification for an interval value: " + element.text());
                 }
                 appendCalendarField(element);

@@ -1,6 +1,7 @@
 package io.nyala.function.template;
 
 import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
+import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 import static io.nyala.common.SqlState.SYNTAX_ERROR;
 
 import io.nyala.common.NyalaException;
@@ -52,13 +53,13 @@ public final class NumberTemplate {
         }
     }
 
-    /** Prints at most significantDigits digits of value. */
-    public String formatNumber(BigDecimal value, int significantDigits) {
+    /** significantDigits is the precision of a float, which keeps hasMinusSign even if it rounds to zero, or else MAX_VALUE. */
+    public String formatNumber(BigDecimal value, boolean hasMinusSign, int significantDigits) {
         int shownDecimals = Math.clamp(
                 (long) significantDigits - Math.max(1, value.precision() - value.scale()), 0, fractionDigits);
         boolean isFloat = significantDigits < Integer.MAX_VALUE;
         BigDecimal rounded = value.setScale(shownDecimals, isFloat ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP);
-        boolean isNegative = (isFloat ? value : rounded).signum() < 0;
+        boolean isNegative = isFloat ? hasMinusSign : rounded.signum() < 0;
         String digits = rounded.abs().toPlainString();
         Iterator<String> cells = layOutCells(digits, shownDecimals, isNegative).iterator();
         boolean isFilled = !keywords.contains("FM");
@@ -117,6 +118,11 @@ public final class NumberTemplate {
             }
         }
         BigDecimal value = NumberText.parseNumeric(number.toString());
+        if (value.precision() - value.scale() > Math.max(integerDigits, value.signum() == 0 ? 1 : 0)) {
+            throw new NyalaException(
+                    NUMERIC_VALUE_OUT_OF_RANGE,
+                    "numeric field overflow: \"" + text + "\" has more digits than its template");
+        }
         return isNegative ? value.negate() : value;
     }
 
@@ -176,7 +182,9 @@ public final class NumberTemplate {
         List<String> cells = new ArrayList<>(Collections.nCopies(firstVisibleIndex, isFilled ? " " : ""));
         String visibleText = "0".repeat(firstDigitIndex - firstVisibleIndex)
                 + integerPart
-                + (keywords.contains(".") && (shownDecimals > 0 || (fractionDigits == 0 && !isFilled)) ? "." : "")
+                + (keywords.contains(".") && (shownDecimals > 0 || overflows || (fractionDigits == 0 && !isFilled))
+                        ? "."
+                        : "")
                 + fraction;
         visibleText.chars().forEach(character -> cells.add(Character.toString(character)));
         if (!visibleText.isEmpty()) {

@@ -1,7 +1,6 @@
 package io.nyala.function.text;
 
 import static io.nyala.common.SqlState.DATETIME_FIELD_OVERFLOW;
-import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
 import static io.nyala.common.SqlState.INVALID_DATETIME_FORMAT;
 import static io.nyala.common.SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
@@ -148,7 +147,8 @@ public final class DateTimeParser {
     }
 
     private void readOffset() {
-        checkSyntax(zone == null);
+        checkSyntax(zone == null
+                && (timeMicros >= 0 || text.charAt(index) == '+' || !NumberText.isDigit(text.charAt(index - 1))));
         int sign = text.charAt(index++) == '-' ? -1 : 1;
         int end = NumberText.skipDigits(text, index);
         int hours = readNumber(end - index > 2 ? end - 2 : end);
@@ -180,8 +180,7 @@ public final class DateTimeParser {
             case "allballs" -> setInstant(null, 0, ZoneOffset.UTC);
             case "epoch" -> setInstant(0L, 0, ZoneOffset.UTC);
             case "now", "today", "tomorrow", "yesterday" -> readRelativeWord(word);
-            case "infinity" ->
-                throw new NyalaException(FEATURE_NOT_SUPPORTED, "infinite dates and timestamps are not supported");
+            case "infinity" -> throw Timestamps.createInfinityError();
             default -> readName(word, start);
         }
     }

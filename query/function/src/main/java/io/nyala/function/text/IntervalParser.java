@@ -23,7 +23,7 @@ final class IntervalParser {
     private static final String NUMBER = "(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
     /** Groups: sign; three fields of a time; years and months; quantity and unit; the word ago. */
     private static final Pattern FIELD = Pattern.compile("\\G[\\s,@]*(?:([+-]?)\\s*(?:(\\d{1,30}):(" + NUMBER + ")(?::("
-            + NUMBER + "))?|(\\d{1,30})-(\\d{1,30})|(" + NUMBER + ")\\s*([a-z]*))|(ago))");
+            + NUMBER + "))?|(\\d{1,30})-(\\d{1,30}+)(?!-)|(" + NUMBER + ")(?![-.\\d])\\s*([a-z]*))|(ago))");
 
     private static final Pattern ISO_FIELD = Pattern.compile("\\G(T?)(-?" + NUMBER + ")([YMWDHS])");
 
@@ -48,7 +48,7 @@ final class IntervalParser {
         parser.checkSyntax(!parser.usedUnits.isEmpty());
         parser.checkRange(parser.micros.toBigInteger().bitLength() < Long.SIZE
                 && parser.days.toBigInteger().bitLength() < Integer.SIZE
-                && parser.months.toBigInteger().bitLength() < Integer.SIZE);
+                && parser.months.toBigInteger().bitLength() < Long.SIZE);
         Interval interval =
                 Intervals.createInterval(parser.months.longValue(), parser.days.longValue(), parser.micros.longValue());
         return isNegated ? Intervals.negateInterval(interval) : interval;

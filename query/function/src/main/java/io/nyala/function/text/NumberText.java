@@ -8,6 +8,7 @@ import io.nyala.function.number.Integers;
 import io.nyala.vector.TypeKind;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,17 @@ public final class NumberText {
             number = (kind == TypeKind.REAL ? (double) shorter.floatValue() : shorter.doubleValue()) == value
                     ? shorter
                     : number;
+        }
+        if (number.scale() < 0) { // Unlike Java, PostgreSQL never prints the midpoint of two adjacent values.
+            BigDecimal exact = new BigDecimal(value);
+            BigDecimal halfUlp =
+                    new BigDecimal(kind == TypeKind.REAL ? Math.ulp((float) value) / 2 : Math.ulp(value) / 2);
+            for (int digitCount = number.precision() + 1;
+                    number.subtract(exact).abs().compareTo(halfUlp) == 0;
+                    digitCount++) {
+                number = exact.round(new MathContext(digitCount, RoundingMode.HALF_EVEN))
+                        .stripTrailingZeros();
+            }
         }
         int exponent = number.precision() - number.scale() - 1;
         if (exponent >= -4 && exponent <= maxPlainExponent) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /** Operations on ranges of valid UTF-8, eight bytes at a time where possible. An end index is exclusive. */
 public final class Utf8 {
@@ -68,13 +67,23 @@ public final class Utf8 {
                 if (candidate > lastStart) {
                     return -1;
                 }
-                if (Arrays.equals(
-                        data, candidate, candidate + needleLength, needle, needleStart, needleStart + needleLength)) {
+                if (areEqual(data, candidate, needle, needleStart, needleLength)) {
                     return candidate;
                 }
             }
         }
         return -1;
+    }
+
+    /** Faster than Arrays.equals for short ranges. */
+    public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            if (readPartialWord(left, leftStart + offset, leftStart + length)
+                    != readPartialWord(right, rightStart + offset, rightStart + length)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Copies a range to output with the ASCII letters in one case. Returns false if the range is not all ASCII. */

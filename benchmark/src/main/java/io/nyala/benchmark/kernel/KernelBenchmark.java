@@ -1,0 +1,145 @@
+package io.nyala.benchmark.kernel;
+
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.Accumulator;
+import io.nyala.function.Evaluator;
+import io.nyala.function.ExpressionCompiler;
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.RowFilter;
+import io.nyala.function.expression.Expression;
+import io.nyala.vector.Batch;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
+import org.openjdk.jmh.infra.Blackhole;
+
+/** Times each KernelCase on one core in Nyala's evaluator and in DuckDB, in nanoseconds per row. */
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.NANOSECONDS)
+@OperationsPerInvocation(SampleTable.ROW_COUNT)
+@Warmup(iterations = 2, time = 300, timeUnit = TimeUnit.MILLISECONDS)
+@Measurement(iterations = 3, time = 200, timeUnit = TimeUnit.MILLISECONDS)
+@Fork(
+        value = 1,
+        jvmArgsAppend = {
+            "-Xms1g",
+            "-Xmx1g",
+            "-XX:+UseParallelGC",
+            "-XX:ParallelGCThreads=2",
+            "--enable-native-access=ALL-UNNAMED"
+        })
+@State(Scope.Thread)
+public class KernelBenchmark {
+    @Param
+    public KernelCase kernel = KernelCase.SUM;
+
+    @Benchmark
+    public void runNyala(NyalaState state, Blackhole blackhole) {
+        for (int index = 0; index < SampleTable.ROW_COUNT / Batch.TARGET_ROW_COUNT; index++) {
+            blackhole.consume(state.batchProcessor.apply(index));
+        }
+    }
+
+    @Benchmark
+    public boolean runDuckDb(DuckDbState state) throws SQLException {
+        try (Statement statement = requireNonNull(state.connection).createStatement()) {
+            return statement.execute(kernel.getDuckDbQuery());
+        }
+    }
+
+    @State(Scope.Thread)
+    public static class NyalaState {
+        private final SampleTable table = new SampleTable();
+        private IntFunction<Object> batchProcessor = table.batches::get;
+
+        @Setup
+        public void compileKernel(KernelBenchmark benchmark) {
+            KernelCase kernel = benchmark.kernel;
+            if (kernel.form == KernelCase.Form.AGGREGATE || kernel.form == KernelCase.Form.GROUPED_AGGREGATE) {
+                batchProcessor = compileAggregate(kernel);
+                return;
+            }
+            Expression expression = SampleTable.analyzeSelectList(kernel.expression, table.columns)
+                    .expressions()
+                    .getFirst();
+            Evaluator evaluator = ExpressionCompiler.compileExpression(expression, table.columns, SampleTable.CONTEXT);
+            batchProcessor = index -> evaluator.evaluateBatch(table.batches.get(index));
+            if (kernel.form == KernelCase.Form.FILTER) {
+                RowFilter filter = ExpressionCompiler.compileFilter(expression, table.columns, SampleTable.CONTEXT);
+                int[] selectedRows = new int[Batch.TARGET_ROW_COUNT];
+                batchProcessor = index -> filter.filterRows(
+                        table.batches.get(index),
+                        RowRanges.getSequence(selectedRows.length),
+                        selectedRows.length,
+                        selectedRows);
+            }
+        }
+
+        private IntFunction<Object> compileAggregate(KernelCase kernel) {
+            String[] nameAndColumn = kernel.expression.split("[()]", -1);
+            int columnIndex = table.getColumnIndex(nameAndColumn[1]);
+            Accumulator accumulator = FunctionRegistry.getAggregate(
+                            nameAndColumn[0],
+                            List.of(table.columns.get(columnIndex).type()))
+                    .createAccumulator(SampleTable.CONTEXT);
+            List<int[]> groupIds = table.batches.stream()
+                    .map(batch -> Arrays.stream(((LongVector) batch.getColumn(table.getColumnIndex("bucket"))).values())
+                            .mapToInt(Math::toIntExact)
+                            .toArray())
+                    .toList();
+            int groupCount = Arrays.stream(groupIds.getFirst()).max().orElseThrow() + 1;
+            boolean isGrouped = kernel.form == KernelCase.Form.GROUPED_AGGREGATE;
+            return index -> {
+                accumulator.addRows(
+                        isGrouped ? groupIds.get(index) : null,
+                        groupCount,
+                        new Vector[] {table.batches.get(index).getColumn(columnIndex)},
+                        Batch.TARGET_ROW_COUNT);
+                return accumulator;
+            };
+        }
+    }
+
+    @State(Scope.Thread)
+    public static class DuckDbState {
+        private @Nullable Connection connection;
+
+        /** Statistics would let DuckDB answer some queries without evaluating their expression. */
+        @Setup
+        public void createTable() throws SQLException {
+            connection = DriverManager.getConnection("jdbc:duckdb:");
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("SET threads = 1; SET disabled_optimizers = 'statistics_propagation'; "
+                        + SampleTable.DUCKDB_DEFINITION);
+            }
+        }
+
+        @TearDown
+        public void closeDatabase() throws SQLException {
+            requireNonNull(connection).close();
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.nyala.benchmark.kernel;
+
+/** One representative query per kernel or function family, over SampleTable. */
+public enum KernelCase {
+    RANGE_FILTER(Form.FILTER, "day BETWEEN DATE '2024-03-01' AND DATE '2024-12-31'"),
+    CONJUNCTION_FILTER(Form.FILTER, "day < DATE '2024-06-01' AND discount BETWEEN 0.05 AND 0.07 AND quantity < 24"),
+    DISJUNCTION_FILTER(Form.FILTER, "quantity < 10 OR discount > 0.08 OR day < DATE '2024-02-01'"),
+    COLUMN_COMPARISON(Form.FILTER, "quantity < bucket"),
+    FLOAT_FILTER(Form.FILTER, "weight > 500"),
+    INTEGER_IN_LIST(Form.FILTER, "quantity IN (3, 9, 14, 19, 23, 36, 45, 49)"),
+    TEXT_EQUALITY(Form.FILTER, "code = 'c-417'"),
+    TEXT_IN_LIST(Form.FILTER, "code IN ('c-417', 'c-12', 'c-903', 'c-555')"),
+    LIKE_PREFIX(Form.FILTER, "remark LIKE 'a1%'"),
+    LIKE_CONTAINS(Form.FILTER, "remark LIKE '%abc%12%'"),
+    ILIKE(Form.FILTER, "remark ILIKE '%ABC%'"),
+    INTEGER_ARITHMETIC(Form.PROJECTION, "id * 3 + quantity - bucket"),
+    INTEGER_MODULO(Form.PROJECTION, "id % 97"),
+    DECIMAL_ARITHMETIC(Form.PROJECTION, "price * (1 - discount) * (1 + discount)"),
+    DECIMAL_DIVISION(Form.PROJECTION, "price / (discount + 1)"),
+    FLOAT_ARITHMETIC(Form.PROJECTION, "weight * 1.5 + weight / 3"),
+    ROUND(Form.PROJECTION, "round(price, 1)"),
+    MATH(Form.PROJECTION, "sqrt(weight) + ln(weight + 1)"),
+    CASE(Form.PROJECTION, "CASE WHEN quantity < 25 THEN price ELSE 0 END"),
+    COALESCE(Form.PROJECTION, "coalesce(optional, quantity)"),
+    GREATEST(Form.PROJECTION, "greatest(quantity, bucket)"),
+    EXTRACT_YEAR(Form.PROJECTION, "extract(year FROM day)"),
+    TRUNCATE_HOUR(Form.PROJECTION, "date_trunc('hour', moment)"),
+    TRUNCATE_MONTH(Form.PROJECTION, "date_trunc('month', moment)"),
+    ADD_INTERVAL(Form.PROJECTION, "moment + INTERVAL '1 day'"),
+    SUBTRACT_TIMESTAMPS(Form.PROJECTION, "extract(epoch FROM moment - TIMESTAMP '2024-01-01')"),
+    TIME_ZONE(Form.PROJECTION, "moment AT TIME ZONE 'America/New_York'"),
+    SUBSTRING(Form.PROJECTION, "substring(remark, 3, 8)"),
+    LENGTH(Form.PROJECTION, "length(remark)"),
+    UPPER(Form.PROJECTION, "upper(remark)"),
+    CONCATENATE(Form.PROJECTION, "code || ':' || remark"),
+    REPLACE(Form.PROJECTION, "replace(remark, 'a', 'xy')"),
+    PAD(Form.PROJECTION, "lpad(code, 10, '0')"),
+    MD5(Form.PROJECTION, "md5(code)"),
+    INTEGER_TO_TEXT(Form.PROJECTION, "CAST(id AS text)"),
+    TEXT_TO_INTEGER(Form.PROJECTION, "CAST(digits AS integer)"),
+    TEXT_TO_DECIMAL(Form.PROJECTION, "CAST(digits AS numeric(12,2))"),
+    TEXT_TO_TIMESTAMP(Form.PROJECTION, "CAST(moment_text AS timestamp)"),
+    FLOAT_TO_DECIMAL(Form.PROJECTION, "CAST(weight AS numeric(12,2))"),
+    REGEX_MATCH(Form.FILTER, "remark ~ 'a[0-9]+f$'", "regexp_matches(remark, 'a[0-9]+f$')"),
+    REGEX_REPLACE(Form.PROJECTION, "regexp_replace(code, '[0-9]+', 'n')"),
+    FORMAT_TIMESTAMP(Form.PROJECTION, "to_char(moment, 'YYYY-MM-DD')", "strftime(moment, '%Y-%m-%d')"),
+    SUM(Form.AGGREGATE, "sum(price)"),
+    MAX(Form.AGGREGATE, "max(id)"),
+    MAX_TEXT(Form.AGGREGATE, "max(remark)"),
+    STANDARD_DEVIATION(Form.AGGREGATE, "stddev(weight)"),
+    APPROXIMATE_DISTINCT(Form.AGGREGATE, "approx_count_distinct(id)"),
+    GROUPED_SUM(Form.GROUPED_AGGREGATE, "sum(price)"),
+    GROUPED_NULLABLE_AVERAGE(Form.GROUPED_AGGREGATE, "avg(optional)"),
+    GROUPED_MIN(Form.GROUPED_AGGREGATE, "min(weight)");
+
+    enum Form {
+        FILTER,
+        PROJECTION,
+        AGGREGATE,
+        /** Grouped by the column bucket, whose values serve as group ids. */
+        GROUPED_AGGREGATE
+    }
+
+    final Form form;
+    final String expression;
+    private final String duckDbExpression;
+
+    KernelCase(Form form, String expression) {
+        this(form, expression, expression);
+    }
+
+    KernelCase(Form form, String expression, String duckDbExpression) {
+        this.form = form;
+        this.expression = expression;
+        this.duckDbExpression = duckDbExpression;
+    }
+
+    /** The count consumes the results without a transfer to the client. */
+    String getDuckDbQuery() {
+        return switch (form) {
+            case FILTER -> "SELECT count(*) FROM sample WHERE " + duckDbExpression;
+            case PROJECTION -> "SELECT count(" + duckDbExpression + ") FROM sample";
+            case AGGREGATE -> "SELECT " + duckDbExpression + " FROM sample";
+            case GROUPED_AGGREGATE -> "SELECT " + duckDbExpression + " FROM sample GROUP BY bucket";
+        };
+    }
+}

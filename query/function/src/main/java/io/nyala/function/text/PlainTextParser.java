@@ -1,0 +1,128 @@
+package io.nyala.function.text;
+
+import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
+import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.cast.TypeCategory;
+import io.nyala.function.datetime.CivilDate;
+import io.nyala.function.datetime.TimeZone;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.number.Integers;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVectorBuilder;
+import io.nyala.vector.PhysicalType;
+import io.nyala.vector.TypeKind;
+
+/**
+ * Casts text columns to exact numbers, dates and timestamps. The plain forms, -123.45 and 2024-01-31 12:00:00.5, are
+ * parsed from the bytes. Every other text, valid or not, goes to ValueText.
+ */
+public final class PlainTextParser {
+    private static final long NOT_PLAIN = Long.MIN_VALUE;
+    private static final int DATE_LENGTH = 10;
+    private static final int TIMESTAMP_LENGTH = 19;
+    private static final int MAX_FRACTION_DIGITS = 6;
+
+    private PlainTextParser() {}
+
+    public static boolean supportsType(DataType type) {
+        return type.getPhysicalType() == PhysicalType.LONG
+                && (Decimals.isFixedPoint(type)
+                        || (TypeCategory.of(type.kind()) == TypeCategory.DATETIME && type.kind() != TypeKind.TIME));
+    }
+
+    public static FlatVector parseVector(BytesVector input, DataType type, int rowCount, EvaluationContext context) {
+        boolean isNumber = Decimals.isFixedPoint(type);
+        TimeZone zone = type.kind() == TypeKind.TIMESTAMPTZ ? TimeZone.of(context.zone()) : TimeZone.UTC;
+        LongVectorBuilder output = new LongVectorBuilder(type, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            int start = input.starts()[row];
+            int end = start + input.lengths()[row];
+            long value = isNumber
+                    ? parseNumber(input.data(), start, end, type)
+                    : parseDateTime(input.data(), start, end, type.kind(), zone);
+            if (input.isNull(row)) {
+                output.appendNull();
+            } else if (value != NOT_PLAIN) {
+                output.appendLong(value);
+            } else {
+                output.appendValue(ValueText.parseValue(type, input.getString(row), false, context));
+            }
+        }
+        return output.build();
+    }
+
+    private static long parseNumber(byte[] data, int start, int end, DataType type) {
+        boolean isNegative = start < end && data[start] == '-';
+        int digitStart = isNegative ? start + 1 : start;
+        int point = type.scale() == 0 ? end : digitStart;
+        while (point < end && data[point] != '.') {
+            point++;
+        }
+        int decimalCount = Math.max(0, end - point - 1);
+        int maxIntegerDigits = type.isFixedNumeric() ? Decimals.getIntegerDigits(type) : DataType.MAX_LONG_PRECISION;
+        if (point == digitStart || point - digitStart > maxIntegerDigits || decimalCount > type.scale()) {
+            return NOT_PLAIN;
+        }
+        long integerPart = parseDigits(data, digitStart, point);
+        long fraction = parseDigits(data, point + 1, end);
+        long magnitude = integerPart * Decimals.getPowerOfTen(type.scale())
+                + fraction * Decimals.getPowerOfTen(type.scale() - decimalCount);
+        if ((integerPart | fraction) < 0 || !Integers.isInRange(magnitude, type.kind())) {
+            return NOT_PLAIN;
+        }
+        return isNegative ? -magnitude : magnitude;
+    }
+
+    private static long parseDateTime(byte[] data, int start, int end, TypeKind kind, TimeZone zone) {
+        if (end - start < DATE_LENGTH || data[start + 4] != '-' || data[start + 7] != '-') {
+            return NOT_PLAIN;
+        }
+        long year = parseDigits(data, start, start + 4);
+        long month = parseDigits(data, start + 5, start + 7);
+        long day = parseDigits(data, start + 8, start + DATE_LENGTH);
+        long micros = end - start == DATE_LENGTH ? 0 : parseTime(data, start, end);
+        if (year <= 0 || micros < 0 || !CivilDate.isValid(year, month, day)) {
+            return NOT_PLAIN;
+        }
+        long days = CivilDate.countDays(year, (int) month, (int) day);
+        return kind == TypeKind.DATE ? days : zone.toUtc(days * MICROS_PER_DAY + micros);
+    }
+
+    /** Parses the time of the timestamp at start. Returns a negative value if it is not plain. */
+    private static long parseTime(byte[] data, int start, int end) {
+        int fractionStart = start + TIMESTAMP_LENGTH + 1;
+        if (end - start < TIMESTAMP_LENGTH
+                || end - fractionStart > MAX_FRACTION_DIGITS
+                || (data[start + DATE_LENGTH] != ' ' && data[start + DATE_LENGTH] != 'T')
+                || data[start + 13] != ':'
+                || data[start + 16] != ':'
+                || (end >= fractionStart && data[fractionStart - 1] != '.')) {
+            return -1;
+        }
+        long hour = parseDigits(data, start + 11, start + 13);
+        long minute = parseDigits(data, start + 14, start + 16);
+        long second = parseDigits(data, start + 17, start + TIMESTAMP_LENGTH);
+        long fraction = parseDigits(data, fractionStart, end);
+        if ((hour | minute | second | fraction) < 0 || hour >= 24 || minute >= 60 || second >= 60) {
+            return -1;
+        }
+        return ((hour * 60 + minute) * 60 + second) * MICROS_PER_SECOND
+                + fraction * Decimals.getPowerOfTen(MAX_FRACTION_DIGITS - Math.max(0, end - fractionStart));
+    }
+
+    /** Parses at most 18 digits. Returns 0 for an empty range, and -1 if a byte is not a digit. */
+    private static long parseDigits(byte[] data, int start, int end) {
+        long value = 0;
+        int signs = 0;
+        for (int index = start; index < end; index++) {
+            int digit = data[index] - '0';
+            signs |= digit | (9 - digit);
+            value = value * 10 + digit;
+        }
+        return signs < 0 ? -1 : value;
+    }
+}

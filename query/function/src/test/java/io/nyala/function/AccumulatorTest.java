@@ -1,0 +1,168 @@
+package io.nyala.function;
+
+import static io.nyala.function.TestExpressions.CONTEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.CallSite;
+import io.nyala.vector.Batch;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.DataType;
+import io.nyala.vector.PhysicalType;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Checks that grouped accumulators whose states are merged give the result of one ungrouped accumulator per group. */
+class AccumulatorTest {
+    private static final int GROUP_COUNT = 5;
+    private static final int ROW_COUNT = 200;
+
+    private final Random random = new Random(1);
+
+    static Stream<Call> listCalls() {
+        List<Call> calls = new ArrayList<>();
+        List<DataType> numberTypes = List.of(
+                DataType.INTEGER,
+                DataType.BIGINT,
+                DataType.ofNumeric(12, 2),
+                DataType.ofNumeric(30, 2),
+                DataType.NUMERIC,
+                DataType.DOUBLE);
+        for (DataType type : numberTypes) {
+            Column column = new Column(0, "value", type);
+            Stream.of(
+                            "count",
+                            "sum",
+                            "avg",
+                            "min",
+                            "max",
+                            "var_pop",
+                            "stddev",
+                            "array_agg",
+                            "any_value",
+                            "approx_count_distinct")
+                    .forEach(name -> calls.add(FunctionRegistry.resolveAggregate(name, List.of(column))));
+            calls.add(FunctionRegistry.resolveOrderedSetAggregate(
+                    "percentile_disc", List.of(new Literal(0.3, DataType.DOUBLE)), column, true));
+            calls.add(FunctionRegistry.resolveOrderedSetAggregate("mode", List.of(), column, false));
+        }
+        Column text = new Column(0, "value", DataType.TEXT);
+        Column number = new Column(0, "value", DataType.DOUBLE);
+        calls.add(FunctionRegistry.resolveAggregate("max", List.of(text)));
+        calls.add(FunctionRegistry.resolveAggregate("string_agg", List.of(text, text)));
+        calls.add(FunctionRegistry.resolveAggregate("corr", List.of(number, number)));
+        calls.add(FunctionRegistry.resolveAggregate("regr_count", List.of(number, number)));
+        calls.add(FunctionRegistry.resolveAggregate(
+                "approx_percentile", List.of(number, new Literal(0.5, DataType.DOUBLE))));
+        Stream.of("bit_and", "bit_or", "bit_xor")
+                .forEach(name -> calls.add(
+                        FunctionRegistry.resolveAggregate(name, List.of(new Column(0, "value", DataType.BIGINT)))));
+        return calls.stream();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCalls")
+    void mergedStatesGiveTheSingleStepResult(Call call) {
+        AggregateFunction function = FunctionRegistry.getAggregate(call.name(), CallSite.getTypes(call.arguments()));
+        Accumulator merged = function.createAccumulator(CONTEXT);
+        List<Accumulator> singles = Stream.generate(() -> function.createAccumulator(CONTEXT))
+                .limit(GROUP_COUNT)
+                .toList();
+        for (int batchIndex = 0; batchIndex < 12; batchIndex++) {
+            Batch batch = new Batch(
+                    call.arguments().stream().map(this::generateVector).toArray(Vector[]::new), ROW_COUNT);
+            int[] groupIds = random.ints(ROW_COUNT, 0, GROUP_COUNT - 1).toArray(); // The last group stays empty.
+            Accumulator partial = function.createAccumulator(CONTEXT);
+            partial.addRows(groupIds, GROUP_COUNT, batch.columns(), ROW_COUNT);
+            merged.mergeStates(
+                    RowRanges.getSequence(GROUP_COUNT), GROUP_COUNT, partial.getStates(0, GROUP_COUNT), GROUP_COUNT);
+            for (int group = 0; group < GROUP_COUNT; group++) {
+                int groupId = group;
+                int[] rows = IntStream.range(0, ROW_COUNT)
+                        .filter(row -> groupIds[row] == groupId)
+                        .toArray();
+                singles.get(group)
+                        .addRows(null, 1, batch.gatherRows(rows, rows.length).columns(), rows.length);
+            }
+        }
+        for (int group = 0; group < GROUP_COUNT; group++) {
+            Object expected = singles.get(group).getResults(0, 1).getValue(call.type(), 0);
+            Object actual = merged.getResults(group, 1).getValue(call.type(), 0);
+            if (expected instanceof Double number) {
+                assertThat((Double) actual).isCloseTo(number, within(call.name().startsWith("approx") ? 10 : 1e-9));
+            } else {
+                assertThat(actual).isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void sumOfBigintsExceedsSixtyFourBits() {
+        List<Long> values = random.longs(1000).boxed().toList();
+        BigDecimal expected = values.stream().map(BigDecimal::valueOf).reduce(BigDecimal.ZERO, BigDecimal::add);
+        AggregateFunction sum = FunctionRegistry.getAggregate("sum", List.of(DataType.BIGINT));
+        for (int[] groupIds : Arrays.asList(null, new int[values.size()])) {
+            Accumulator accumulator = sum.createAccumulator(CONTEXT);
+            accumulator.addRows(
+                    groupIds, 1, new Vector[] {TestExpressions.buildVector(DataType.BIGINT, values)}, values.size());
+            assertThat(accumulator.getResults(0, 1).getValue(sum.getResultType(), 0))
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void sumBeyondThirtyEightDigitsFails() {
+        DataType type = DataType.ofNumeric(38, 0);
+        Accumulator accumulator =
+                FunctionRegistry.getAggregate("sum", List.of(type)).createAccumulator(CONTEXT);
+        accumulator.addRows(
+                null,
+                1,
+                new Vector[] {TestExpressions.buildVector(type, List.of(new BigDecimal("9".repeat(38)), BigDecimal.ONE))
+                },
+                2);
+        TestExpressions.assertFails(() -> accumulator.getResults(0, 1), SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+    }
+
+    @Test
+    void approximateDistinctCountIsWithinItsError() {
+        Accumulator accumulator = FunctionRegistry.getAggregate("approx_count_distinct", List.of(DataType.TEXT))
+                .createAccumulator(CONTEXT);
+        List<String> values = IntStream.range(0, 200_000)
+                .mapToObj(index -> "customer " + index % 100_000)
+                .toList();
+        accumulator.addRows(null, 1, new Vector[] {TestExpressions.buildVector(DataType.TEXT, values)}, values.size());
+        assertThat((Long) accumulator.getResults(0, 1).getValue(DataType.BIGINT, 0))
+                .isBetween(97_500L, 102_500L);
+    }
+
+    private Vector generateVector(Expression argument) {
+        DataType type = argument.type();
+        if (argument instanceof Literal literal) {
+            return ConstantVector.of(type, literal.value(), ROW_COUNT);
+        }
+        boolean isWide = type.equals(DataType.BIGINT) || type.getPhysicalType() == PhysicalType.INT128;
+        return TestExpressions.buildVector(
+                type,
+                random.ints(ROW_COUNT, -90, 90)
+                        .mapToObj(value -> value % 9 == 0
+                                ? null
+                                : TextFormat.parseValue(type, value + (isWide ? "00000000000000007" : ""), CONTEXT))
+                        .toList());
+    }
+}

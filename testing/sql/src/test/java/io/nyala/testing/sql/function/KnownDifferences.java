@@ -1,0 +1,45 @@
+package io.nyala.testing.sql.function;
+
+import io.nyala.testing.sql.QueryOutcome;
+
+/** The differences from PostgreSQL 15 that are kept on purpose. docs/differences.md lists them. */
+final class KnownDifferences {
+    private KnownDifferences() {}
+
+    static boolean isKnown(String sql, QueryOutcome expected, QueryOutcome actual) {
+        if (expected.isError() && actual.isError()) {
+            // Of several errors in one call, either may be reported.
+            return actual.sqlState().startsWith("22")
+                    && (sql.matches("(?s).*\"(regexp_(count|substr|instr)|make_timestamptz|array_position)\".*")
+                            || expected.errorMessage().matches("(?s).*interval field.*\\d-\\d+-\\d.*"));
+        }
+        if (expected.isError()) {
+            // Arrays of different number types are comparable, and time and interval have a common type.
+            return expected.sqlState().startsWith("42")
+                    && ((sql.contains("::int4[]") && sql.contains("::float8[]"))
+                            || (sql.contains("::time)") && sql.contains("::interval")));
+        }
+        if (actual.isError()) {
+            return actual.errorMessage().contains("numeric(38,") // Fixed-scale arithmetic has 38 digits.
+                    || (sql.contains("NULL")
+                            && actual.sqlState().equals("22023")
+                            && sql.matches(
+                                    ".*\"(date_trunc|timezone|extract|date_part)\".*")) // A constant unit or zone is
+                    // always checked.
+                    || actual.errorMessage().contains("initial position must not be null")
+                    || sql.matches(
+                            ".*\"(make_interval|width_bucket)\".*'-?(\\de\\d\\d+|NaN|Infinity)'.*"); // PostgreSQL
+            // overflows
+            // silently.
+        }
+        return (sql.contains("::char(5)")
+                        && sql.contains("[]")
+                        && sql.contains("||")) // Array elements lose their padding.
+                // In these three, PostgreSQL overflows, rounds up into the next bucket, or ends the template early.
+                || (sql.contains("\"right\"") && sql.contains("'-2147483648'"))
+                || (sql.contains("\"width_bucket\"") && sql.matches(".*(\\d{20}|\\de-?\\d\\d).*"))
+                || (sql.contains("\"to_char\"")
+                        && sql.contains("::float")
+                        && expected.rows().toString().contains("#."));
+    }
+}
