@@ -2,8 +2,8 @@ package io.nyala.benchmark;
 
 import io.nyala.benchmark.client.ClientPathsCommand;
 import io.nyala.benchmark.freight.FreightCommand;
-import io.nyala.benchmark.metadata.MetadataCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
+import io.nyala.benchmark.metadata.MetadataCommand;
 import io.nyala.benchmark.tpc.TpcCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

@@ -42,6 +42,7 @@ public enum KernelCase {
     TEXT_TO_TIMESTAMP(Form.PROJECTION, "CAST(moment_text AS timestamp)"),
     FLOAT_TO_DECIMAL(Form.PROJECTION, "CAST(weight AS numeric(12,2))"),
     REGEX_MATCH(Form.FILTER, "remark ~ 'a[0-9]+f$'", "regexp_matches(remark, 'a[0-9]+f$')"),
+    REGEX_LITERAL(Form.FILTER, "remark ~ 'abc'", "regexp_matches(remark, 'abc')"),
     REGEX_REPLACE(Form.PROJECTION, "regexp_replace(code, '[0-9]+', 'n')"),
     FORMAT_TIMESTAMP(Form.PROJECTION, "to_char(moment, 'YYYY-MM-DD')", "strftime(moment, '%Y-%m-%d')"),
     SUM(Form.AGGREGATE, "sum(price)"),

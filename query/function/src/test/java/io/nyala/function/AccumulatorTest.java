@@ -140,6 +140,17 @@ class AccumulatorTest {
     }
 
     @Test
+    void floatSumOverflowFails() {
+        Vector[] values = {TestExpressions.buildVector(DataType.DOUBLE, List.of(1e308, 1e308))};
+        for (int[] groupIds : Arrays.asList(null, new int[2])) {
+            Accumulator accumulator = FunctionRegistry.getAggregate("sum", List.of(DataType.DOUBLE))
+                    .createAccumulator(CONTEXT);
+            TestExpressions.assertFails(
+                    () -> accumulator.addRows(groupIds, 1, values, 2), SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+        }
+    }
+
+    @Test
     void approximateDistinctCountIsWithinItsError() {
         Accumulator accumulator = FunctionRegistry.getAggregate("approx_count_distinct", List.of(DataType.TEXT))
                 .createAccumulator(CONTEXT);

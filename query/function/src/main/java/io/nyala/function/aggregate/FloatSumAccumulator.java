@@ -46,12 +46,17 @@ public final class FloatSumAccumulator extends StrictAccumulator {
         double[] values = Vectors.getDoubles(arguments[0]);
         double[] state = sumsAndCounts;
         if (groupIds == null) {
-            state[0] += sumValues(values, rowCount);
+            double sum = sumValues(values, rowCount);
+            if (Double.isFinite(sum)) {
+                addValue(0, sum);
+            } else {
+                Arrays.stream(values, 0, rowCount).forEach(value -> addValue(0, value));
+            }
             state[1] += rowCount;
             return;
         }
         for (int row = 0; row < rowCount; row++) {
-            state[2 * groupIds[row]] += values[row];
+            addValue(groupIds[row], values[row]);
             state[2 * groupIds[row] + 1]++;
         }
     }
@@ -61,7 +66,7 @@ public final class FloatSumAccumulator extends StrictAccumulator {
         double[] sums = Vectors.getDoubles(states[0]);
         double[] counts = Vectors.getDoubles(states[1]);
         for (int row = 0; row < rowCount; row++) {
-            sumsAndCounts[2 * getGroup(groupIds, row)] += sums[row];
+            addValue(getGroup(groupIds, row), sums[row]);
             sumsAndCounts[2 * getGroup(groupIds, row) + 1] += counts[row];
         }
     }
@@ -91,6 +96,14 @@ public final class FloatSumAccumulator extends StrictAccumulator {
                 results,
                 findEmptyGroups(firstGroup, groupCount, group -> sumsAndCounts[2 * group + 1] == 0),
                 groupCount);
+    }
+
+    private void addValue(int group, double value) {
+        double oldSum = sumsAndCounts[2 * group];
+        double sum = oldSum + value;
+        sumsAndCounts[2 * group] = Double.isInfinite(sum)
+                ? Floats.checkRange(sum, Double.isInfinite(oldSum) || Double.isInfinite(value), true)
+                : sum;
     }
 
     /** Four independent sums hide the latency of the addition. A short input is summed in row order. */

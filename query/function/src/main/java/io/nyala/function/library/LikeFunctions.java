@@ -80,7 +80,11 @@ final class LikeFunctions {
                 return row.compileCached(row.getString(1), LikePattern::new).matchesRange(bytes, 0, bytes.length);
             });
         }
-        LikePattern pattern = new LikePattern(text);
+        return bindPattern(new LikePattern(text));
+    }
+
+    /** Returns a kernel that matches its first argument. */
+    static ScalarKernel bindPattern(LikePattern pattern) {
         return (arguments, rowCount) -> matchRows((BytesVector) arguments[0], pattern, rowCount);
     }
 

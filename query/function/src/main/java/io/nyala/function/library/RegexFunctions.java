@@ -13,6 +13,7 @@ import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.kernel.ScalarKernel;
 import io.nyala.function.kernel.ValueLimits;
 import io.nyala.function.registry.Declarations;
+import io.nyala.function.text.LikePattern;
 import io.nyala.function.text.RegexCompiler;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
@@ -123,7 +124,15 @@ final class RegexFunctions {
         }
     }
 
+    /** A constant pattern of plain characters with optional anchors runs as LIKE, on the bytes. */
     private static ScalarKernel bindTest(CallSite site) {
+        if (site.findLiteral(1) instanceof String pattern
+                && pattern.matches("\\^?[\\p{L}\\d ,:;=/@#-]*\\$?")
+                && (site.arguments().size() == 2 || "".equals(site.findLiteral(2)))) {
+            return LikeFunctions.bindPattern(new LikePattern((pattern.startsWith("^") ? "" : "%")
+                    + pattern.replace("^", "").replace("$", "")
+                    + (pattern.endsWith("$") ? "" : "%")));
+        }
         return new RowKernel(
                 site, true, row -> createMatcher(row, row.getString(2, "")).find());
     }

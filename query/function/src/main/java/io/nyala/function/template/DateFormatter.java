@@ -26,7 +26,7 @@ public final class DateFormatter {
 
     private static final int NAME_WIDTH = 9;
 
-    private final StringBuilder output = new StringBuilder();
+    private final StringBuilder output = new StringBuilder(32);
     private final CivilDate date;
     private final long days;
     private final long timeMicros;
@@ -64,7 +64,7 @@ public final class DateFormatter {
         for (Element element : template.elements()) {
             if (element.isLiteral()) {
                 output.append(element.text());
-            } else if (!appendTimeField(element) && !appendDateField(element)) {
+            } else if (!appendDateField(element) && !appendTimeField(element)) {
                 if (isInterval) {
                     boolean isNumeric = element.keyword().matches("W+|Q|J|RM|IW|IDDD|IY*");
                     throw new NyalaException(
@@ -175,7 +175,15 @@ public final class DateFormatter {
     }
 
     private void appendNumber(Element element, long value, int width) {
-        appendDigits(element, padDigits(value, element.isFilled() ? width : 0));
+        int paddedWidth = element.isFilled() ? width : 0;
+        if (value < 0 || !element.ordinalSuffix().isEmpty()) {
+            appendDigits(element, padDigits(value, paddedWidth));
+            return;
+        }
+        for (int exponent = paddedWidth - 1; exponent > 0 && value < Decimals.getPowerOfTen(exponent); exponent--) {
+            output.append('0');
+        }
+        output.append(value);
     }
 
     private void appendDigits(Element element, String digits) {

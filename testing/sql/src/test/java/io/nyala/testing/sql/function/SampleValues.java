@@ -98,7 +98,7 @@ final class SampleValues {
     private static final String LIKE_PATTERNS =
             "%¦¦_¦a%¦%c¦%b%¦a_c¦%a%c%¦_%_¦%world¦h%o%w_d%¦H%¦%\\%\\_¦__ß_¦%語%t¦x_y¦ab ¦ab___¦%ab_ab%¦%\\\\%¦É%";
     private static final String REGEXES =
-            "a¦¦b*¦^a¦c$¦(a)(x)?(b)¦[a-c]+¦\\s+¦\\w+¦\\W¦\\d{2}¦a|ab|abc¦(b.*?)c¦^.*$¦[[:upper:]]¦[^,]*¦,¦(?i)HELLO¦\\yw¦.¦l{2,}¦[]a]¦\\\\¦(¦[a¦*a¦a{300}¦\\q¦é|語¦^l¦(?:ab)+";
+            "a¦^abc$¦^$¦¦b*¦^a¦c$¦(a)(x)?(b)¦[a-c]+¦\\s+¦\\w+¦\\W¦\\d{2}¦a|ab|abc¦(b.*?)c¦^.*$¦[[:upper:]]¦[^,]*¦,¦(?i)HELLO¦\\yw¦.¦l{2,}¦[]a]¦\\\\¦(¦[a¦*a¦a{300}¦\\q¦é|語¦^l¦(?:ab)+";
     private static final String FLAGS = "¦¦i¦g¦gi¦n¦q¦z";
     private static final String DATE_TEMPLATES =
             "YYYY-MM-DD HH24:MI:SS.US¦FMDay, FMDDth FMMonth YYYY¦DAY day Dy DY MONTH month Mon MON¦HH12:MI am PM a.m. SSSS MS FF2¦IYYY-IW-ID IDDD IYY IY I¦Y,YYY YYY YY Y CC BC ad¦DDD D W WW Q J RM rm¦TZH:TZM OF¦\"Week\" WW \\\"x¦yyyy/mm/dd¦HH24:MI:SS¦DD HH24TH FMMI¦";
