@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the freight tables and registers their files with ALTER TABLE ... IMPORT FILES. */
 public final class FreightLoader {
-    private static final int SESSION_COUNT = 16;
+    private static final int SESSION_COUNT = 64;
     private static final int MAX_ATTEMPT_COUNT = 5;
     /** On one machine the import trees of all cold tables would take 6 million directories, so they go in groups. */
     private static final int TABLES_PER_GROUP = 200;
