@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.store.StateArchive;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +87,10 @@ class DiskRulesTest {
             addPartitions(cluster, tableId, 0, WRITE_COUNT);
             int leaderIndex = cluster.waitForLeader();
             int followerIndex = (leaderIndex + 1) % 3;
+            assertThat(findFiles(cluster.getCatalogDirectory(leaderIndex), "log_0-")
+                            .isEmpty())
+                    .as("the log is compacted")
+                    .isEqualTo(snapshotEntryCount == 8);
 
             cluster.stopCatalog(followerIndex);
             FileUtils.deleteFully(cluster.getCatalogDirectory(followerIndex));
@@ -120,6 +125,27 @@ class DiskRulesTest {
                             .duplicateLabel())
                     .isTrue();
             assertCatalogHasFiles(cluster, tableId, WRITE_COUNT);
+        }
+    }
+
+    @Test
+    void tornLogEntryIsDroppedAndRecoveredFromWorkers() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1).startAll(1)) {
+            int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            addPartitions(cluster, tableId, 0, WRITE_COUNT);
+            cluster.stopCatalog(0);
+            Path segment =
+                    findFiles(cluster.getCatalogDirectory(0), "log_inprogress").getFirst();
+            byte[] content = Files.readAllBytes(segment);
+            content[content.length - 200] ^= 1;
+            Files.write(segment, content);
+
+            cluster.startCatalog(0);
+            TestTables.addPartitions(cluster.getWorker(0), tableId, 100, 1, true);
+            cluster.stopCatalog(0);
+            cluster.startCatalog(0);
+
+            assertCatalogHasFiles(cluster, tableId, WRITE_COUNT + 1);
         }
     }
 
@@ -178,6 +204,15 @@ class DiskRulesTest {
         }
         cluster.startCatalog(index);
         return copy;
+    }
+
+    private static List<Path> findFiles(Path root, String prefix) {
+        try (Stream<Path> files = Files.walk(root)) {
+            return files.filter(file -> file.getFileName().toString().startsWith(prefix))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void addPartitions(TestCluster cluster, int tableId, int firstDay, int dayCount) {

@@ -2,53 +2,104 @@ package io.nyala.catalog.service;
 
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.state.MetadataState;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Chooses the witnesses: five responsive workers in as many racks as possible, with as few changes as possible. */
+/**
+ * Chooses five responsive workers that are unlikely to fail together: in different racks first, and then in different
+ * fifths of the list of names, since machines with neighbouring names are restarted and cabled together.
+ */
 final class WitnessPlanner {
     private static final int TARGET_COUNT = 5;
     /** Lost witnesses without a replacement stay up to this size, since a set of two survives no failure at all. */
     private static final int MIN_COUNT = 3;
+
+    private final Map<String, Candidate> candidates = new HashMap<>();
+
+    private record Candidate(String name, String rack, int nameRange, boolean isCurrent) {}
 
     private WitnessPlanner() {}
 
     /** Returns the current names if no change is called for. */
     static List<String> chooseWitnesses(MetadataState state, WorkerRegistry workers) {
         List<String> current = state.getWitnessNames();
-        List<String> active =
-                current.stream().filter(name -> isActive(state, name)).toList();
-        List<String> candidates = new ArrayList<>(
-                active.stream().filter(name -> !workers.isLost(name)).toList());
-        workers.getConnectedWorkers()
-                .filter(worker -> worker.report().getCaughtUp() && workers.isResponsive(worker.getName()))
-                .map(WorkerRegistry.Worker::getName)
-                .filter(name -> isActive(state, name) && !current.contains(name))
-                .forEach(candidates::add);
-        Set<String> chosen = new TreeSet<>();
-        Set<String> racks = new HashSet<>();
-        for (String name : candidates) {
-            WorkerRegistry.Worker worker = workers.findWorker(name);
-            if (chosen.size() < TARGET_COUNT
-                    && (worker == null || racks.add(worker.report().getRack()))) {
-                chosen.add(name);
+        List<String> active = current.stream()
+                .filter(name -> state.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
+                .toList();
+        if (active.stream().anyMatch(name -> workers.findWorker(name) == null && !workers.isLost(name))) {
+            return current;
+        }
+        WitnessPlanner planner = new WitnessPlanner();
+        planner.collectCandidates(state, workers);
+        List<String> chosen = planner.chooseCandidates();
+        if (planner.candidates.keySet().containsAll(current)
+                && planner.computeScore(chosen) <= planner.computeScore(current)) {
+            return current;
+        }
+        Set<String> names = new TreeSet<>(chosen);
+        active.stream()
+                .filter(name -> !chosen.contains(name))
+                .limit(Math.max(0, MIN_COUNT - chosen.size()))
+                .forEach(names::add);
+        return chosen.isEmpty() ? current : List.copyOf(names);
+    }
+
+    private void collectCandidates(MetadataState state, WorkerRegistry workers) {
+        List<WorkerRegistry.Worker> knownWorkers = workers.listWorkers();
+        for (int index = 0; index < knownWorkers.size(); index++) {
+            WorkerRegistry.Worker worker = knownWorkers.get(index);
+            String name = worker.getName();
+            boolean isCurrent = state.getWitnessNames().contains(name);
+            boolean isFit = isCurrent
+                    ? !workers.isLost(name)
+                    : workers.isResponsive(name) && worker.report().getCaughtUp();
+            if (isFit && state.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE) {
+                candidates.put(
+                        name,
+                        new Candidate(
+                                name,
+                                worker.report().getRack(),
+                                index * TARGET_COUNT / knownWorkers.size(),
+                                isCurrent));
             }
         }
-        fillSet(chosen, candidates, TARGET_COUNT);
-        fillSet(chosen, active, MIN_COUNT);
-        return chosen.isEmpty() ? current : List.copyOf(chosen);
     }
 
-    private static void fillSet(Set<String> chosen, List<String> names, int size) {
-        for (int index = 0; index < names.size() && chosen.size() < size; index++) {
-            chosen.add(names.get(index));
+    private List<String> chooseCandidates() {
+        List<Candidate> remaining = new ArrayList<>(candidates.values());
+        List<String> chosen = new ArrayList<>();
+        Set<String> racks = new HashSet<>();
+        BitSet nameRanges = new BitSet();
+        Comparator<Candidate> preference = Comparator.<Candidate, Boolean>comparing(
+                        candidate -> racks.contains(candidate.rack()))
+                .thenComparing(candidate -> nameRanges.get(candidate.nameRange()))
+                .thenComparing(candidate -> !candidate.isCurrent())
+                .thenComparingInt(
+                        candidate -> HashCommon.murmurHash3(candidate.name().hashCode()));
+        while (chosen.size() < TARGET_COUNT && !remaining.isEmpty()) {
+            Candidate best = Collections.min(remaining, preference);
+            remaining.remove(best);
+            chosen.add(best.name());
+            racks.add(best.rack());
+            nameRanges.set(best.nameRange());
         }
+        return chosen;
     }
 
-    private static boolean isActive(MetadataState state, String name) {
-        return state.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE;
+    /** Orders sets by size, then by racks, then by name ranges. A healthy set is replaced only by a better one. */
+    private long computeScore(List<String> names) {
+        List<Candidate> members = names.stream().map(candidates::get).toList();
+        return names.size() * 100L
+                + members.stream().map(Candidate::rack).distinct().count() * 10
+                + members.stream().map(Candidate::nameRange).distinct().count();
     }
 }

@@ -5,6 +5,8 @@ import io.nyala.rpc.Connection;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -20,7 +22,8 @@ final class WorkerRegistry {
     private static final int UNRESPONSIVE_TICK_COUNT = 30;
     private static final int LOST_TICK_COUNT = 50;
 
-    private final Map<String, Worker> workers = new TreeMap<>();
+    private final Map<String, Worker> workers =
+            new TreeMap<>(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
     private long tickCount;
     private long resetTick;
 
@@ -59,6 +62,11 @@ final class WorkerRegistry {
         return workers.get(name);
     }
 
+    /** Returns every worker that has ever reported, with worker-9 before worker-10. */
+    List<Worker> listWorkers() {
+        return List.copyOf(workers.values());
+    }
+
     Stream<Worker> getConnectedWorkers() {
         return workers.values().stream().filter(worker -> worker.connection().isOpen());
     }
@@ -72,12 +80,14 @@ final class WorkerRegistry {
         Worker worker = workers.get(name);
         return worker != null
                 && worker.connection().isOpen()
+                && !worker.report().getStorageFailed()
                 && tickCount - worker.reportTick() < UNRESPONSIVE_TICK_COUNT;
     }
 
-    /** Whether the worker has been silent for longer than a restart takes. */
+    /** Whether the worker has been silent for longer than a restart takes, or cannot write its disk. */
     boolean isLost(String name) {
         Worker worker = workers.get(name);
-        return tickCount - Math.max(resetTick, worker == null ? 0 : worker.reportTick()) >= LOST_TICK_COUNT;
+        return (worker != null && worker.report().getStorageFailed())
+                || tickCount - Math.max(resetTick, worker == null ? 0 : worker.reportTick()) >= LOST_TICK_COUNT;
     }
 }

@@ -44,6 +44,13 @@ record KeyLog(List<Blob> chunks, int chunkKeyCount, int maxChunkCount) {
         return OptionalLong.empty();
     }
 
+    OptionalLong findLastKey() {
+        return chunks.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(
+                        chunks.getLast().getContent().getLong(chunks.getLast().getSizeBytes() - ENTRY_BYTES));
+    }
+
     /** Whether every key that was recorded after version is still present. */
     boolean coversVersion(long version) {
         return chunks.size() < maxChunkCount || chunks.getFirst().getContent().getLong(Long.BYTES) <= version;

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,6 +25,9 @@ public final class SkippedDeletions {
      * a write that was open and no longer is. Files and writes that oldState did not know are left alone.
      */
     public static List<FileDeletion> findDeletions(MetadataState oldState, MetadataState newState) {
+        if (!isAncestor(oldState, newState)) {
+            return List.of();
+        }
         Map<BlobId, Blob> oldManifests = indexManifests(oldState);
         Map<BlobId, Blob> newManifests = indexManifests(newState);
         LongSet keptFileIds = new LongOpenHashSet();
@@ -52,6 +56,16 @@ public final class SkippedDeletions {
                 .filter(newState::isWriteClosed)
                 .forEach(writeId -> deletions.add(new FileDeletion.ClosedWrite(writeId, keptFileIds::contains)));
         return deletions;
+    }
+
+    /** If newState may be of another fork, such as a restored backup, its lack of a file proves nothing. */
+    private static boolean isAncestor(MetadataState oldState, MetadataState newState) {
+        OptionalLong lastCommitId = oldState.commitIds.findLastKey();
+        return oldState.epoch == newState.epoch
+                || (lastCommitId.isPresent()
+                        && newState.commitIds
+                                .findVersion(lastCommitId.getAsLong(), 0)
+                                .isPresent());
     }
 
     private static Map<BlobId, Blob> indexManifests(MetadataState state) {

@@ -98,9 +98,9 @@ final class MetadataReplica implements TopicSource {
                     || witnesses.previousNames().contains(workerName);
         }
         versions.forEach(this::appendToRecentLog);
-        state = newState;
+        publishState(newState);
         storeVersions(versions, isWitness);
-        notifyListeners(versions.stream()
+        deletionSink.accept(versions.stream()
                 .flatMap(version -> version.deletions().stream())
                 .toList());
     }
@@ -114,9 +114,9 @@ final class MetadataReplica implements TopicSource {
                     oldState.getVersion(),
                     newState.getVersion());
             recentLog.resetTo(newState.getVersion());
-            state = newState;
+            publishState(newState);
             storeWholeState();
-            notifyListeners(SkippedDeletions.findDeletions(oldState, newState));
+            deletionSink.accept(SkippedDeletions.findDeletions(oldState, newState));
         }
     }
 
@@ -191,8 +191,8 @@ final class MetadataReplica implements TopicSource {
         storageFailureNanos = clock.getNanos();
     }
 
-    private void notifyListeners(List<FileDeletion> deletions) {
-        snapshotListeners.forEach(listener -> listener.accept(state));
-        deletionSink.accept(deletions);
+    private void publishState(MetadataState newState) {
+        state = newState;
+        snapshotListeners.forEach(listener -> listener.accept(newState));
     }
 }

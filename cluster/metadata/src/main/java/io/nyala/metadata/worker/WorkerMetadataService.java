@@ -314,6 +314,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         MetadataState state = replica.getState();
         return WorkerReport.newBuilder()
                 .setCaughtUp(caughtUp)
+                .setStorageFailed(replica.hasStorageFailed())
                 .setStartIncarnation(startIncarnation)
                 .setApplied(state.getPosition())
                 .setDurable(replica.getDurablePosition())
