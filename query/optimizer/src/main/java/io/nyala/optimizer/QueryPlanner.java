@@ -4,9 +4,11 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.fragment.Fragmenter;
 import io.nyala.optimizer.join.ChooseBuildSides;
+import io.nyala.optimizer.join.DeduplicateBuildSides;
 import io.nyala.optimizer.join.ExtractJoinKeys;
 import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.join.ReorderJoins;
+import io.nyala.optimizer.partition.FoldPartitionExtremes;
 import io.nyala.optimizer.rule.AggregateEagerly;
 import io.nyala.optimizer.rule.InferPredicates;
 import io.nyala.optimizer.rule.InheritInputOrder;
@@ -99,6 +101,7 @@ public final class QueryPlanner {
         applyRule(OptionalRule.SIMPLIFY_EXPRESSIONS, simplifyExpressions);
         // This precedes decorrelation, which may copy an outer query and must not copy it as a cross product.
         applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
+        applyRule(OptionalRule.PRUNE_PARTITIONS, root -> FoldPartitionExtremes.rewritePlan(root, state.pruner()));
         if (containsNode(DependentJoin.class)) {
             applyRule(new DecorrelateSubqueries(context, sharedPlans)::rewritePlan);
             applyRule(OptionalRule.SIMPLIFY_EXPRESSIONS, simplifyExpressions);
@@ -126,8 +129,11 @@ public final class QueryPlanner {
         if (context.isEnabled(OptionalRule.AGGREGATE_EAGERLY)) {
             root = new AggregateEagerly(context, state.estimator(), state.planCost()).rewritePlan(root);
         }
-        return context.isEnabled(OptionalRule.CHOOSE_BUILD_SIDES)
-                ? ChooseBuildSides.rewritePlan(root, state.estimator(), state.costModel())
+        if (context.isEnabled(OptionalRule.CHOOSE_BUILD_SIDES)) {
+            root = ChooseBuildSides.rewritePlan(root, state.estimator(), state.costModel());
+        }
+        return context.isEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES)
+                ? DeduplicateBuildSides.rewritePlan(root, state.estimator())
                 : root;
     }
 

@@ -9,6 +9,7 @@ import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.RowFilter;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.TableMetadata;
@@ -40,15 +41,28 @@ public final class PartitionPruner {
         this.context = context;
     }
 
-    public PrunedScan pruneScan(TableScan scan) {
+    /** Returns the index in the partition key of each of its columns that scan reads. */
+    static Map<Column, Integer> getKeyIndexes(TableScan scan) {
         Map<Column, Integer> keyIndexes = new LinkedHashMap<>();
         for (ScanColumn column : scan.columns()) {
-            if (column.partitionKeyIndex() >= 0 && context.isEnabled(OptionalRule.PRUNE_PARTITIONS)) {
+            if (column.partitionKeyIndex() >= 0) {
                 keyIndexes.put(column.column(), column.partitionKeyIndex());
             }
         }
-        List<Expression> keyConjuncts = Plans.filterList(
-                splitConjuncts(scan.filter()), conjunct -> Predicates.dependsOnlyOn(conjunct, keyIndexes.keySet()));
+        return keyIndexes;
+    }
+
+    public PrunedScan pruneScan(TableScan scan) {
+        Map<Column, Integer> keyIndexes =
+                context.isEnabled(OptionalRule.PRUNE_PARTITIONS) ? getKeyIndexes(scan) : Map.of();
+        List<Expression> keyConjuncts = new ArrayList<>();
+        for (Expression conjunct : splitConjuncts(scan.filter())) {
+            if (Predicates.dependsOnlyOn(conjunct, keyIndexes.keySet())) {
+                keyConjuncts.add(conjunct);
+            } else if (conjunct instanceof Or && Predicates.usesAny(conjunct, keyIndexes.keySet())) {
+                keyConjuncts.addAll(splitConjuncts(Predicates.weakenCondition(conjunct, keyIndexes.keySet())));
+            }
+        }
         try {
             return findFiles(scan.tableId(), keyConjuncts, keyIndexes);
         } catch (NyalaException _) {

@@ -8,8 +8,14 @@ import io.nyala.metadata.Manifest;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a table that can hold rows of a scan. The totals are exact. */
@@ -22,7 +28,11 @@ public final class PrunedScan {
     private int fileCount;
 
     /** @param fileIndexes null selects every file */
-    private record Selection(Manifest manifest, int @Nullable [] fileIndexes, int fileCount) {}
+    private record Selection(Manifest manifest, int @Nullable [] fileIndexes, int fileCount) {
+        int getFileIndex(int index) {
+            return fileIndexes == null ? index : fileIndexes[index];
+        }
+    }
 
     PrunedScan(TableMetadata table, List<Expression> keyConjuncts) {
         this.table = table;
@@ -49,7 +59,7 @@ public final class PrunedScan {
         return table;
     }
 
-    /** Returns the conjuncts of the scan's filter that every row of these files satisfies. */
+    /** Returns the conditions that selected these files, and that all their rows therefore satisfy. */
     public List<Expression> getKeyConjuncts() {
         return keyConjuncts;
     }
@@ -71,14 +81,40 @@ public final class PrunedScan {
         return fileCount;
     }
 
+    /** Returns the first non-NULL value, in order, of a partition key column among the files that have rows. */
+    @Nullable
+    Object findFirstKey(int keyIndex, DataType type, Comparator<Object> order) {
+        Comparator<Object> nullsLast = Comparator.nullsLast(order);
+        Function<Selection, @Nullable Object> getBound = selection -> Collections.min(
+                Arrays.asList(selection.manifest.getKeyMinimum(keyIndex), selection.manifest.getKeyMaximum(keyIndex)),
+                nullsLast);
+        Object first = null;
+        for (Selection selection : selections.stream()
+                .sorted(Comparator.comparing(getBound, nullsLast))
+                .toList()) {
+            if (nullsLast.compare(getBound.apply(selection), first) >= 0) {
+                break;
+            }
+            Vector keys = selection.manifest.getKeyVector(keyIndex);
+            for (int index = 0; index < selection.fileCount; index++) {
+                Object key = keys.getValue(type, selection.getFileIndex(index));
+                if (nullsLast.compare(key, first) < 0
+                        && selection.manifest.getRowCount(selection.getFileIndex(index)) > 0) {
+                    first = key;
+                }
+            }
+        }
+        return first;
+    }
+
     /** Returns the first files that together hold at least minRowCount rows, or else all. */
     public List<DataFile> listFiles(long minRowCount) {
         List<DataFile> files = new ArrayList<>();
         long listedRowCount = 0;
         for (Selection selection : selections) {
-            int[] fileIndexes = selection.fileIndexes;
+
             for (int index = 0; index < selection.fileCount && listedRowCount < minRowCount; index++) {
-                files.add(selection.manifest.getFile(fileIndexes == null ? index : fileIndexes[index]));
+                files.add(selection.manifest.getFile(selection.getFileIndex(index)));
                 listedRowCount += files.getLast().rowCount();
             }
         }

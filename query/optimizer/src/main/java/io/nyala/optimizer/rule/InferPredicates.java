@@ -5,9 +5,7 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expression.And;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
 import io.nyala.optimizer.tree.ColumnEquivalences;
@@ -103,7 +101,7 @@ public final class InferPredicates {
             for (Expression predicate : predicates) {
                 Set<Column> columns = Expressions.getColumns(predicate);
                 if (columns.size() != 1) {
-                    derived.addAll(splitConjuncts(weakenCondition(predicate, outputs)));
+                    derived.addAll(splitConjuncts(Predicates.weakenCondition(predicate, outputs)));
                     continue;
                 }
                 Column column = columns.iterator().next();
@@ -162,7 +160,8 @@ public final class InferPredicates {
         boolean discardsUnmatched = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
         Set<Column> leftColumns = Plans.getOutputSet(join.left());
         List<Expression> leftImplied = new ArrayList<>();
-        implied.forEach(conjunct -> leftImplied.addAll(splitConjuncts(weakenCondition(conjunct, leftColumns))));
+        implied.forEach(
+                conjunct -> leftImplied.addAll(splitConjuncts(Predicates.weakenCondition(conjunct, leftColumns))));
         Facts facts = new Facts();
         facts.addConjuncts(discardsUnmatched ? implied : leftImplied);
         facts.addConjuncts(splitConjuncts(join.condition()));
@@ -184,22 +183,5 @@ public final class InferPredicates {
             }
         }
         return NodeExpressions.replaceFilter(scan, combineConjuncts(ExpressionSimplifier.removeDuplicates(conjuncts)));
-    }
-
-    /** Returns a condition on columns that is true whenever condition is; TRUE if there is no better one. */
-    private static Expression weakenCondition(Expression condition, Set<Column> columns) {
-        return switch (condition) {
-            case And and ->
-                combineConjuncts(splitConjuncts(
-                        new And(Plans.mapList(and.operands(), operand -> weakenCondition(operand, columns)))));
-            case Or or -> {
-                List<Expression> operands = Plans.mapList(or.operands(), operand -> weakenCondition(operand, columns));
-                yield operands.contains(Literal.TRUE) ? Literal.TRUE : new Or(operands);
-            }
-            default ->
-                Predicates.usesOnly(condition, columns) && Predicates.isSafeToDuplicate(condition)
-                        ? condition
-                        : Literal.TRUE;
-        };
     }
 }

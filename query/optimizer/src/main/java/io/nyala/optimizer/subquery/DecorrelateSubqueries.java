@@ -148,7 +148,7 @@ public final class DecorrelateSubqueries {
 
     /** Moves the row-wise operators at the top of right above the join, where the outer columns are available. */
     private PlanNode decorrelateInner(PlanNode left, PlanNode right, List<Expression> conjuncts) {
-        if (!isCorrelated(right, left)) {
+        if (!isCorrelated(right, left) && !isConstantRow(right)) {
             return Plans.createJoin(JoinKind.INNER, left, right, conjuncts);
         }
         List<Column> leftColumns = left.getOutputColumns();
@@ -167,6 +167,13 @@ public final class DecorrelateSubqueries {
             case Unnest unnest ->
                 Plans.addFilter(
                         PlanTraversal.replaceInput(unnest, decorrelateInner(left, unnest.input(), List.of())),
+                        conjuncts);
+            case Values values
+            when values.rows().size() == 1 ->
+                Plans.addFilter(
+                        Plans.appendColumns(
+                                left,
+                                Plans.zipColumns(values.outputs(), values.rows().getFirst())),
                         conjuncts);
             case Values values -> {
                 List<List<Expression>> rows = mapList(values.rows(), row -> concatenate(leftColumns, row));
@@ -257,6 +264,13 @@ public final class DecorrelateSubqueries {
                 join.right(),
                 node -> node instanceof Filter ? NodeExpressions.rewriteExpressions(node, hoistFromCondition) : node);
         return (Join) PlanTraversal.replaceInputs(join, List.of(Plans.appendColumns(join.left(), assignments), right));
+    }
+
+    private static boolean isConstantRow(PlanNode node) {
+        return !NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile)
+                && (node instanceof Project project
+                        ? isConstantRow(project.input())
+                        : node instanceof Values && PlanProperties.hasExactlyOneRow(node));
     }
 
     private static boolean isCorrelated(PlanNode right, PlanNode left) {

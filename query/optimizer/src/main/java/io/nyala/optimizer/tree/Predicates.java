@@ -1,5 +1,8 @@
 package io.nyala.optimizer.tree;
 
+import static io.nyala.function.expression.Expressions.combineConjuncts;
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
@@ -162,6 +165,20 @@ public final class Predicates {
             case Cast cast
             when cast.operand().type().getPhysicalType() == PhysicalType.BYTES -> FunctionRegistry.canFail(cast);
             default -> expression.getChildren().stream().anyMatch(Predicates::needsGuard);
+        };
+    }
+
+    /** Returns a condition on columns that is true whenever condition is; TRUE if there is no better one. */
+    public static Expression weakenCondition(Expression condition, Set<Column> columns) {
+        return switch (condition) {
+            case And and ->
+                combineConjuncts(splitConjuncts(
+                        new And(Plans.mapList(and.operands(), operand -> weakenCondition(operand, columns)))));
+            case Or or -> {
+                List<Expression> operands = Plans.mapList(or.operands(), operand -> weakenCondition(operand, columns));
+                yield operands.contains(Literal.TRUE) ? Literal.TRUE : new Or(operands);
+            }
+            default -> usesOnly(condition, columns) && isSafeToDuplicate(condition) ? condition : Literal.TRUE;
         };
     }
 

@@ -1,6 +1,7 @@
 package io.nyala.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import io.nyala.benchmark.tpc.ExpectedAnswer;
@@ -11,6 +12,7 @@ import io.nyala.benchmark.tpc.TpcSuite;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -50,15 +52,30 @@ public abstract class TpcSuiteTest {
                 sessions.getLast(),
                 "SET disabled_optimizer_rules = 'replicate_scans,broadcast_joins,gather_small_inputs'");
         return suite.readQueries().entrySet().stream()
-                .map(query -> dynamicTest("query " + query.getKey(), () -> {
-                    ExpectedAnswer expected = new ExpectedAnswer(duckDb, query.getValue());
-                    for (Connection session : sessions) {
-                        assertThat(expected.findDifference(QueryAnswer.fetchAnswer(session, query.getValue()), 0))
-                                .as("query %s in session %d", query.getKey(), sessions.indexOf(session))
-                                .isEmpty();
-                    }
-                }))
+                .map(query -> dynamicTest(
+                        "query " + query.getKey(), () -> compareAnswers(query.getValue(), duckDb, sessions)))
                 .onClose(() -> closeAll(List.of(sessions.getFirst(), sessions.getLast(), duckDb, cluster)));
+    }
+
+    private static void compareAnswers(String sql, Connection duckDb, List<Connection> sessions) throws SQLException {
+        ExpectedAnswer expected;
+        try {
+            expected = new ExpectedAnswer(duckDb, sql);
+        } catch (SQLException e) {
+            // Below scale factor 1, a few ratios have an empty denominator.
+            assertThat(SCALE_FACTOR).isLessThan(1);
+            assertThat(e).hasMessageContaining("Division by zero");
+            for (Connection session : sessions) {
+                assertThatThrownBy(() -> QueryAnswer.fetchAnswer(session, sql))
+                        .hasMessageContaining("division by zero");
+            }
+            return;
+        }
+        for (Connection session : sessions) {
+            assertThat(expected.findDifference(QueryAnswer.fetchAnswer(session, sql), 0))
+                    .as("session %d: %s", sessions.indexOf(session), sql)
+                    .isEmpty();
+        }
     }
 
     private static void closeAll(List<AutoCloseable> resources) {

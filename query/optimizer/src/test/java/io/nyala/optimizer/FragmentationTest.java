@@ -1,0 +1,134 @@
+package io.nyala.optimizer;
+
+import static io.nyala.optimizer.PlannerFixture.explainQuery;
+import static io.nyala.optimizer.PlannerFixture.formatPlan;
+import static io.nyala.optimizer.PlannerFixture.planQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.analyzer.AnalyzedQuery;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.TableWrite;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class FragmentationTest {
+    @Test
+    void runsADashboardQueryInTwoFragmentsOn250Workers() {
+        String sql = """
+                SELECT d.region_id, sum(weight) FROM shipments s JOIN depots d ON d.id = s.depot_id
+                WHERE day < '2026-02-01' GROUP BY 1 ORDER BY 2 DESC LIMIT 3""";
+
+        assertThat(planQuery(sql, 250, Set.of()).plan().fragments()).hasSize(2);
+        assertThat(formatPlan(planQuery(sql, 250, Set.of(OptionalRule.AGGREGATE_EAGERLY))))
+                .isEqualTo("""
+                Fragment 0 on coordinator, output: result
+                  Top 3 by sum DESC
+                    Final Aggregate [sum(weight)] by region_id
+                      Receive from fragment 1
+                Fragment 1 on source nodes, output: broadcast
+                  Partial Aggregate [sum(weight)] by region_id
+                    Project [region_id, weight]
+                      Inner Join on depot_id = id
+                        Scan shipments [depot_id, weight]
+                        Replicated Scan depots [id, region_id]
+                """);
+    }
+
+    @Test
+    void shufflesManyGroupsAndSendsOnlyTheTopRowsToTheCoordinator() {
+        assertThat(explainQuery("SELECT customer_id, count(*) FROM shipments GROUP BY 1 ORDER BY 2 LIMIT 5 OFFSET 2"))
+                .containsSubsequence(
+                        "Limit 5 offset 2",
+                        "Top 7",
+                        "output: hash(customer_id)",
+                        "on hash nodes",
+                        "Top 7",
+                        "Final Aggregate");
+    }
+
+    @Test
+    void reusesThePartitioningOfAJoin() {
+        String join =
+                "SELECT %s, stddev(e.delay + s.weight) FROM shipments s %s JOIN events e ON e.shipment_id = s.id GROUP BY 1";
+
+        assertThat(explainQuery(join.formatted("e.shipment_id", "INNER"))).doesNotContain("Partial");
+        assertThat(explainQuery(join.formatted("e.shipment_id", "LEFT"))).contains("Partial");
+    }
+
+    @Test
+    void doesNotAssumeThatAPartitionIsOnOneNode() {
+        assertThat(explainQuery("SELECT day, count(*) FROM shipments GROUP BY day"))
+                .contains("Final Aggregate");
+    }
+
+    @Test
+    void neverReplicatesANondeterministicSubplanOrAPreservedBuildSide() {
+        String join = "SELECT 1 FROM shipments s %s JOIN (SELECT id FROM depots %s) d ON d.id = s.depot_id";
+
+        assertThat(explainQuery(join.formatted("INNER", ""))).contains("Replicated");
+        assertThat(explainQuery(join.formatted("INNER", "WHERE random() < 0.5")))
+                .doesNotContain("Replicated");
+        assertThat(explainQuery(join.formatted("INNER", "LIMIT 5"))).doesNotContain("Replicated");
+        assertThat(explainQuery(join.formatted("FULL", ""))).doesNotContain("Replicated");
+    }
+
+    @Test
+    void evaluatesSessionFunctionsOnTheCoordinator() {
+        assertThat(explainQuery("SELECT id FROM depots WHERE pg_table_is_visible(id::oid) AND capacity = 1"))
+                .containsSubsequence("Filter pg_table_is_visible", "Fragment 1", "where capacity = 1");
+    }
+
+    @Test
+    void splitsDistinctAggregatesIntoTwoLevels() {
+        assertThat(explainQuery("SELECT count(DISTINCT customer_id), sum(weight) FROM shipments"))
+                .contains("output: hash(customer_id)")
+                .doesNotContain("DISTINCT", "Expand");
+        assertThat(explainQuery(
+                        "SELECT count(DISTINCT customer_id), count(DISTINCT depot_id), avg(weight) FROM shipments"))
+                .contains("projections: 3")
+                .doesNotContain("DISTINCT");
+    }
+
+    @Test
+    void expandsGroupsInsteadOfRowsForGroupingSets() {
+        assertThat(explainQuery("SELECT status, depot_id, avg(weight) FROM shipments GROUP BY ROLLUP (1, 2)"))
+                .containsSubsequence("Merge Aggregate", "Expand", "Partial Aggregate", "Scan shipments");
+    }
+
+    @Test
+    void keepsTheOrderOfASortedSubqueryOnlyWhereItIsVisible() {
+        assertThat(explainQuery("SELECT array_agg(id) FROM (SELECT id FROM depots ORDER BY capacity) t"))
+                .contains("array_agg(id ORDER BY capacity)");
+        assertThat(explainQuery("SELECT sum(id) FROM (SELECT id FROM depots ORDER BY capacity) t"))
+                .doesNotContain("capacity");
+    }
+
+    @Test
+    void writesEachPartitionFromOneNode() {
+        assertThat(explainWrite("SELECT id, day FROM shipments WHERE weight = 1", 1))
+                .containsSubsequence("Fragment 0", "Write", "Fragment 1");
+        assertThat(explainWrite("SELECT id, day FROM shipments", 1))
+                .containsSubsequence("output: hash(day)", "on hash nodes", "Write");
+        assertThat(explainWrite("SELECT id, day FROM shipments", -1))
+                .containsSubsequence("on source nodes", "Write", "Scan");
+    }
+
+    /** @param keyPosition the position of the partition key in the result of sql, or -1 */
+    private static String explainWrite(String sql, int keyPosition) {
+        ColumnAllocator allocator = new ColumnAllocator();
+        AnalyzedQuery source = PlannerFixture.analyzeQuery(sql, allocator);
+        List<ScanColumn> columns = IntStream.range(0, source.columns().size())
+                .mapToObj(index ->
+                        new ScanColumn(source.getResultColumns().get(index), index + 1, index == keyPosition ? 0 : -1))
+                .toList();
+        Column output = allocator.allocateColumn("files", DataType.BYTEA);
+        PlanNode write = new TableWrite(source.root(), 1, columns, source.getColumnNames(), output);
+        return formatPlan(PlannerFixture.planRoot(write, List.of(output), allocator, 4, Set.of()));
+    }
+}

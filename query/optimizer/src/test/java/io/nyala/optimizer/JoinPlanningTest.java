@@ -1,0 +1,101 @@
+package io.nyala.optimizer;
+
+import static io.nyala.optimizer.PlannerFixture.explainQuery;
+import static io.nyala.optimizer.PlannerFixture.planQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class JoinPlanningTest {
+    @Test
+    void joinsTheSelectiveDimensionsFirstAndBuildsTheSmallSide() {
+        String sql = """
+                SELECT c.id, s.id FROM regions r, customers c, depots d, shipments s
+                WHERE c.id = s.customer_id AND d.id = s.depot_id AND r.id = d.region_id AND zone = 1""";
+
+        assertThat(explainQuery(sql))
+                .containsSubsequence(
+                        "Join on depot_id = id",
+                        "Scan shipments",
+                        "Join on region_id = id",
+                        "Scan depots",
+                        "Scan regions")
+                .doesNotContain("Inner Join\n");
+        assertThat(explainQuery(sql, OptionalRule.REORDER_JOINS)).contains("Inner Join\n");
+    }
+
+    @Test
+    void ordersAChainOf64TablesWithoutCrossProducts() {
+        List<Integer> order = new ArrayList<>(IntStream.range(0, 64).boxed().toList());
+        Collections.shuffle(order, new Random(1));
+        String tables = order.stream().map("depots d%d"::formatted).collect(Collectors.joining(", "));
+        String conditions = IntStream.range(1, 64)
+                .mapToObj(index -> "d%d.capacity = d%d.id".formatted(index - 1, index))
+                .collect(Collectors.joining(" AND "));
+
+        assertThat(
+                        planQuery("SELECT d0.id FROM " + tables + " WHERE d5.id = 3 AND " + conditions)
+                                .plan()
+                                .fragments()
+                                .stream()
+                                .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), Join.class).stream()))
+                .filteredOn(join -> !join.keys().isEmpty())
+                .hasSize(63);
+    }
+
+    @Test
+    void aggregatesBeforeAJoinOnlyIfThatShrinksItsInput() {
+        String join = "SELECT c.id, count(s.weight) FROM customers c LEFT JOIN shipments s ON c.id = s.%s GROUP BY 1";
+
+        assertThat(explainQuery(join.formatted("customer_id")))
+                .contains("Partial Aggregate [count(weight)] by customer_id");
+        assertThat(explainQuery(join.formatted("id"))).doesNotContain("sum(");
+    }
+
+    @Test
+    void countsNullExtendedRowsAfterTheJoin() {
+        assertThat(
+                        explainQuery(
+                                "SELECT c.id, count(*) FROM customers c LEFT JOIN shipments s ON c.id = s.customer_id GROUP BY 1"))
+                .doesNotContain("by customer_id");
+    }
+
+    @Test
+    void sendsSelectiveBuildKeysBelowTheShuffle() {
+        String sql = """
+                SELECT id FROM customers c WHERE %s
+                AND EXISTS (SELECT FROM shipments s WHERE s.customer_id = c.id AND s.id > c.segment)""";
+
+        assertThat(explainQuery(sql.formatted("region_id = 2")))
+                .containsSubsequence(
+                        "output: hash(customer_id)",
+                        "Semi Join on customer_id = id",
+                        "Scan shipments",
+                        "Right Semi Join");
+        assertThat(explainQuery(sql.formatted("true"))).containsOnlyOnce("Semi Join");
+    }
+
+    @Test
+    void buildsTheInvariantSideOfARecursiveJoin() {
+        assertThat(explainQuery("""
+                        WITH RECURSIVE t (n) AS (SELECT 1::bigint UNION SELECT c.id FROM customers c JOIN t ON c.region_id = t.n)
+                        SELECT * FROM t""")).containsSubsequence("Inner Join", "Work Table Scan", "Receive");
+    }
+
+    @Test
+    void sharesEqualSubplansOnly() {
+        String sql =
+                "WITH t AS (SELECT customer_id, sum(weight) w FROM shipments GROUP BY 1) SELECT * FROM t a, t b WHERE a.w = b.w";
+
+        assertThat(explainQuery(sql)).containsOnlyOnce("Scan shipments");
+        assertThat(planQuery(sql + " AND a.customer_id = 1").scans()).hasSize(2);
+    }
+}
