@@ -64,7 +64,7 @@ public abstract class TpcSuiteTest {
         } catch (SQLException e) {
             // Below scale factor 1, a few ratios have an empty denominator.
             assertThat(SCALE_FACTOR).isLessThan(1);
-            assertThat(e).hasMessageContaining("Division by zero");
+            assertThat(e.getMessage()).contains("Division by zero");
             for (Connection session : sessions) {
                 assertThatThrownBy(() -> QueryAnswer.fetchAnswer(session, sql))
                         .hasMessageContaining("division by zero");
