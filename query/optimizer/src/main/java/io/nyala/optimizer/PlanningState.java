@@ -17,8 +17,8 @@ public record PlanningState(
     static PlanningState createState(PlanningContext context) {
         SharedPlans sharedPlans = new SharedPlans();
         PartitionPruner pruner = new PartitionPruner(context);
-        CardinalityEstimator estimator = new CardinalityEstimator(pruner, sharedPlans);
         CostModel costModel = new CostModel(context);
+        CardinalityEstimator estimator = new CardinalityEstimator(pruner, sharedPlans, costModel);
         return new PlanningState(
                 context, sharedPlans, pruner, estimator, costModel, new PlanCost(estimator, costModel, pruner));
     }

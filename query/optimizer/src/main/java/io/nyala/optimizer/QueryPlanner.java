@@ -130,7 +130,7 @@ public final class QueryPlanner {
             root = new AggregateEagerly(context, state.estimator(), state.planCost()).rewritePlan(root);
         }
         if (context.isEnabled(OptionalRule.CHOOSE_BUILD_SIDES)) {
-            root = ChooseBuildSides.rewritePlan(root, state.estimator(), state.costModel());
+            root = new ChooseBuildSides(state).rewritePlan(root);
         }
         return context.isEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES)
                 ? DeduplicateBuildSides.rewritePlan(root, state.estimator())

@@ -11,6 +11,7 @@ import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.AggregateCall;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -50,9 +51,11 @@ public final class CardinalityEstimator {
 
     private final PartitionPruner pruner;
     private final SharedPlans sharedPlans;
+    private final CostModel costModel;
     private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
 
-    public CardinalityEstimator(PartitionPruner pruner, SharedPlans sharedPlans) {
+    public CardinalityEstimator(PartitionPruner pruner, SharedPlans sharedPlans, CostModel costModel) {
+        this.costModel = costModel;
         this.pruner = pruner;
         this.sharedPlans = sharedPlans;
     }
@@ -67,10 +70,33 @@ public final class CardinalityEstimator {
         if (estimate == null) {
             ColumnEstimates columns = new ColumnEstimates();
             double rowCount = estimateRowCount(node, columns);
-            estimate = new Estimate(rowCount, Estimate.estimateRowBytes(node.getOutputColumns()), columns);
+            double rowBytes = Estimate.estimateRowBytes(node.getOutputColumns());
+            estimate = new Estimate(rowCount, rowBytes, estimateNodeCount(node, rowCount, rowBytes), columns);
             estimates.put(node, estimate);
         }
         return estimate;
+    }
+
+    private int estimateNodeCount(PlanNode node, double rowCount, double rowBytes) {
+        return switch (node) {
+            case TableScan scan ->
+                costModel.estimateScanNodeCount(pruner.pruneScan(scan).getFileCount());
+            case SharedScan scan ->
+                estimateNode(sharedPlans.getPlan(scan.sharedId())).nodeCount();
+            case Aggregate aggregate -> {
+                Estimate input = estimateNode(aggregate.input());
+                yield costModel.estimateMergingNodeCount(CostModel.estimateStates(input, rowCount, rowBytes));
+            }
+            case Sort _, TopN _, Limit _ -> 1;
+            case Join join -> CostModel.estimateJoinNodeCount(estimateNode(join.left()), estimateNode(join.right()));
+            default -> {
+                int nodeCount = 1;
+                for (PlanNode input : node.getInputs()) {
+                    nodeCount = Math.max(nodeCount, estimateNode(input).nodeCount());
+                }
+                yield nodeCount;
+            }
+        };
     }
 
     /** Returns the row count of node, and adds its outputs to columns. */
@@ -103,10 +129,11 @@ public final class CardinalityEstimator {
     private double estimateScan(TableScan scan, ColumnEstimates columns) {
         PrunedScan pruned = pruner.pruneScan(scan);
         TableStatistics statistics = pruned.getTable().getStatistics();
-        ColumnSource source = new ColumnSource((double) statistics.rowCount());
+        ColumnSource source = new ColumnSource((double) pruned.getRowCount());
         for (ScanColumn column : scan.columns()) {
             ColumnEstimate estimate = ColumnEstimate.fromStatistics(
-                    column.column().type(), statistics.columnsById().get(column.tableColumnId()), source);
+                    column.column().type(), statistics.columnsById().get(column.tableColumnId()), source, (double)
+                            statistics.rowCount());
             columns.putEstimate(column.column(), estimate);
         }
         FilterSelectivity.applyConjuncts(pruned.getKeyConjuncts(), columns);
@@ -137,8 +164,10 @@ public final class CardinalityEstimator {
                                 columns.putEstimate(output, input.columns().estimateExpression(value)));
             case Aggregate aggregate -> {
                 rowCount = columns.estimateGroupCount(aggregate.keys(), rowCount);
-                columns.addUnknown(
-                        Plans.mapList(aggregate.calls(), call -> call.outputs().getFirst()), rowCount);
+                ColumnSource groups = new ColumnSource(rowCount);
+                for (AggregateCall call : aggregate.calls()) {
+                    columns.putEstimate(call.outputs().getFirst(), estimateCall(call, input, groups));
+                }
             }
             case Expand expand -> {
                 rowCount *= expand.projections().size();
@@ -160,6 +189,25 @@ public final class CardinalityEstimator {
             case Sort _ -> {}
         }
         return rowCount;
+    }
+
+    /** The range is a guess that lets HAVING with an unusually large count or sum appear selective. */
+    private static ColumnEstimate estimateCall(AggregateCall call, Estimate input, ColumnSource groups) {
+        ColumnEstimate result = ColumnEstimate.createUnknown(groups);
+        double groupSize = input.rowCount() / groups.totalRowCount;
+        if (call.name().equals("count")) {
+            return result.withRange(0, 2 * groupSize);
+        }
+        if (call.arguments().size() != 1) {
+            return result;
+        }
+        ColumnEstimate argument =
+                input.columns().estimateExpression(call.arguments().getFirst());
+        return switch (call.name()) {
+            case "sum" -> result.withRange(Math.min(0, argument.minimum()) * groupSize, argument.maximum() * groupSize);
+            case "min", "max", "avg" -> result.withRange(argument.minimum(), argument.maximum());
+            default -> result;
+        };
     }
 
     private static ColumnEstimate estimateExpandColumn(Expand expand, int index, ColumnEstimates inputColumns) {

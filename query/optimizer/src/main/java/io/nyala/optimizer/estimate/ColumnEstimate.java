@@ -22,6 +22,12 @@ record ColumnEstimate(
     /** Columns without statistics are assumed to have this many values in equality filters. */
     private static final double DEFAULT_FILTER_DOMAIN_SIZE = 20;
 
+    /**
+     * A value with up to this many rows is assumed to have them all in one partition, as an order's lines do. Two tables
+     * that are pruned to the same days are then expected to match, not to be independent samples.
+     */
+    private static final double MAX_IDENTIFIER_ROW_COUNT = 20;
+
     ColumnEstimate {
         domainSize = Math.max(1, domainSize);
     }
@@ -35,14 +41,20 @@ record ColumnEstimate(
         return new ColumnEstimate(1, true, value == null ? 1 : 0, position, position, new ColumnSource(1));
     }
 
-    static ColumnEstimate fromStatistics(DataType type, @Nullable ColumnStatistics statistics, ColumnSource source) {
+    /** @param source the partitions that are read, of a table with tableRowCount rows */
+    static ColumnEstimate fromStatistics(
+            DataType type, @Nullable ColumnStatistics statistics, ColumnSource source, double tableRowCount) {
         double minimum = statistics == null ? Double.NaN : toPosition(statistics.minimum());
         double maximum = statistics == null ? Double.NaN : toPosition(statistics.maximum());
         double nullFraction = statistics == null ? 0 : statistics.nullFraction();
         double domainSize = source.totalRowCount;
         boolean isMeasured = statistics != null && statistics.distinctCount() > 0;
         if (statistics != null && isMeasured) {
-            domainSize = Math.min(domainSize, (double) statistics.distinctCount());
+            double distinctCount = (double) statistics.distinctCount();
+            boolean isIdentifier = tableRowCount <= distinctCount * MAX_IDENTIFIER_ROW_COUNT;
+            domainSize = Math.min(
+                    domainSize,
+                    isIdentifier ? distinctCount * source.totalRowCount / Math.max(1, tableRowCount) : distinctCount);
         }
         if (type.kind() == TypeKind.BOOLEAN) {
             return new ColumnEstimate(2, true, nullFraction, Double.NaN, Double.NaN, source);

@@ -51,7 +51,7 @@ public final class ColumnEstimates {
     void addUnknown(Collection<Column> columns, double rowCount) {
         ColumnSource source = new ColumnSource(rowCount);
         for (Column column : columns) {
-            estimates.put(column, ColumnEstimate.fromStatistics(column.type(), null, source));
+            estimates.put(column, ColumnEstimate.fromStatistics(column.type(), null, source, rowCount));
         }
     }
 

@@ -17,7 +17,7 @@ public final class CostModel {
     private static final double CACHE_BYTES = 1 << 20;
     private static final double CACHE_MISS_NANOS = 15;
     private static final double TRANSFER_ROW_NANOS = 4;
-    private static final double TRANSFER_BYTE_NANOS = 0.8;
+    private static final double TRANSFER_BYTE_NANOS = 1;
     private static final double SCAN_VALUE_NANOS = 4;
     private static final double FILE_NANOS = 100_000;
     /** One sender and receiver pair of an exchange, which carries at least one message. */
@@ -30,8 +30,8 @@ public final class CostModel {
     private static final double SHUFFLE_BYTES_PER_NODE = 2 << 20;
 
     private static final int WIDE_SHUFFLE_NODE_COUNT = 48;
-    /** Before fragmentation, an input is assumed to be spread over one node per this many rows. */
-    private static final double ROWS_PER_NODE = 50_000;
+    /** What the coordinator merges in the time that a receiver needs for one more stream. */
+    private static final double GATHER_BYTES_PER_SENDER = 20_000;
     /** The share of a node's query memory that the rows of one broadcast build side may fill. */
     private static final double MAX_BROADCAST_MEMORY_SHARE = 0.15;
 
@@ -47,7 +47,7 @@ public final class CostModel {
     public double estimateJoin(Estimate probe, Estimate build, boolean hasKeys, boolean canBroadcast) {
         if (!hasKeys) {
             double pairCost = probe.rowCount() * build.rowCount() * PAIR_NANOS;
-            return estimateBroadcast(probe, build) + (canBroadcast ? pairCost : pairCost * estimateNodeCount(probe));
+            return estimateBroadcast(probe, build) + (canBroadcast ? pairCost : pairCost * probe.nodeCount());
         }
         return probe.rowCount() * PROBE_ROW_NANOS
                 + (canBroadcast && prefersBroadcast(probe, build)
@@ -59,22 +59,22 @@ public final class CostModel {
         return fitsEveryNode(build) && estimateBroadcast(probe, build) <= estimatePartitioning(probe, build);
     }
 
-    /** Returns what a semi join with broadcast keys saves by cutting probe to result before an exchange. */
+    /** Returns what a semi join with broadcast keys saves by cutting probe to result: its rows are not decoded or sent. */
     public double estimateReductionSaving(Estimate probe, Estimate keys, Estimate result) {
         double savedRowCount = probe.rowCount() - result.rowCount();
         return savedRowCount / probe.rowCount() * estimateTransfer(probe)
-                + savedRowCount * PROBE_ROW_NANOS
+                + savedRowCount * (PROBE_ROW_NANOS + probe.rowBytes() / Long.BYTES * SCAN_VALUE_NANOS)
                 - estimateBroadcast(probe, keys)
                 - estimateMaterialization(keys);
     }
 
     /** Returns the cost of keeping rows for several readers, and of reading them once. */
     public double estimateMaterialization(Estimate rows) {
-        return 2 * estimateOutput(rows) + 2 * estimateStage(estimateNodeCount(rows));
+        return 2 * estimateOutput(rows) + 2 * estimateStage(rows.nodeCount());
     }
 
     public boolean canMaterialize(Estimate rows) {
-        return rows.getTotalBytes() <= maxBroadcastBytes * estimateNodeCount(rows);
+        return rows.getTotalBytes() <= maxBroadcastBytes * rows.nodeCount();
     }
 
     /** Whether a broadcast is cheaper through the coordinator than directly from every sender to every receiver. */
@@ -90,13 +90,13 @@ public final class CostModel {
     }
 
     private double estimateBroadcast(Estimate probe, Estimate build) {
-        return estimateBroadcast(build, estimateNodeCount(build), estimateNodeCount(probe));
+        return estimateBroadcast(build, build.nodeCount(), probe.nodeCount());
     }
 
     private double estimatePartitioning(Estimate probe, Estimate build) {
         int receiverCount = estimateReceiverCount(probe.getTotalBytes() + build.getTotalBytes());
-        return estimateShuffle(probe, estimateNodeCount(probe), receiverCount)
-                + estimateShuffle(build, estimateNodeCount(build), receiverCount)
+        return estimateShuffle(probe, probe.nodeCount(), receiverCount)
+                + estimateShuffle(build, build.nodeCount(), receiverCount)
                 + estimateBuild(build);
     }
 
@@ -106,16 +106,19 @@ public final class CostModel {
 
     /** Returns the cost of both steps of an aggregate and the exchange between them. */
     public double estimateAggregate(Estimate input, double keyBytes, Estimate output) {
-        int nodeCount = estimateNodeCount(input);
+        int nodeCount = input.nodeCount();
         double rowNanos = GROUP_ROW_NANOS + keyBytes * GROUP_KEY_BYTE_NANOS;
         if (output.getTotalBytes() > CACHE_BYTES) {
             rowNanos += CACHE_MISS_NANOS;
         }
-        Estimate states = new Estimate(
-                Math.min(input.rowCount(), output.rowCount() * nodeCount), output.rowBytes(), output.columns());
-        return (input.rowCount() + states.rowCount()) * rowNanos
-                + estimateShuffle(states, nodeCount, estimateReceiverCount(states.getTotalBytes()))
-                + estimateStage(1);
+        Estimate states = estimateStates(input, output.rowCount(), output.rowBytes());
+        // Work on few nodes delays a query more than the same work on many. The square root weighs latency and
+        // throughput equally.
+        double serialWeight = Math.sqrt(Math.max(1, (double) nodeCount / output.nodeCount()));
+        return input.rowCount() * rowNanos
+                + (states.rowCount() * rowNanos + estimateTransfer(states)) * serialWeight
+                + (double) nodeCount * output.nodeCount() * STREAM_NANOS
+                + estimateStage(nodeCount);
     }
 
     public double estimateSort(Estimate input) {
@@ -162,8 +165,25 @@ public final class CostModel {
         return Math.clamp(fileCount, 1, workerCount);
     }
 
-    private int estimateNodeCount(Estimate input) {
-        return Math.clamp((long) (input.rowCount() / ROWS_PER_NODE), 1, workerCount);
+    /** Returns the partial states that the nodes of input produce for groupCount groups. */
+    public static Estimate estimateStates(Estimate input, double groupCount, double rowBytes) {
+        return input.withRows(Math.min(input.rowCount(), groupCount * input.nodeCount()), rowBytes);
+    }
+
+    /** A join runs where its larger input is, or on about as many nodes if it is shuffled. */
+    public static int estimateJoinNodeCount(Estimate left, Estimate right) {
+        return (left.getTotalBytes() >= right.getTotalBytes() ? left : right).nodeCount();
+    }
+
+    int estimateMergingNodeCount(Estimate states) {
+        return prefersGather(states.getTotalBytes(), states.nodeCount())
+                ? 1
+                : estimateReceiverCount(states.getTotalBytes());
+    }
+
+    /** Whether the coordinator processes byteCount bytes sooner than a shuffle delivers them to other nodes. */
+    public boolean prefersGather(double byteCount, int senderCount) {
+        return byteCount <= SHUFFLE_BYTES_PER_NODE + senderCount * GATHER_BYTES_PER_SENDER;
     }
 
     private double estimateTransfer(Estimate input) {

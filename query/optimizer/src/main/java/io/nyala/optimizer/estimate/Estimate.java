@@ -7,8 +7,9 @@ import java.util.List;
  * The estimated output of a plan node.
  *
  * @param rowBytes the width of one row in memory and on the network
+ * @param nodeCount the number of workers that are expected to produce the rows
  */
-public record Estimate(double rowCount, double rowBytes, ColumnEstimates columns) {
+public record Estimate(double rowCount, double rowBytes, int nodeCount, ColumnEstimates columns) {
     private static final int DEFAULT_TEXT_BYTES = 20;
     private static final int OBJECT_BYTES = 32;
     /** Keeps products of row counts finite. */
@@ -16,6 +17,10 @@ public record Estimate(double rowCount, double rowBytes, ColumnEstimates columns
 
     public Estimate {
         rowCount = Math.clamp(rowCount, 1, MAX_ROW_COUNT);
+    }
+
+    public Estimate withRows(double newRowCount, double newRowBytes) {
+        return new Estimate(newRowCount, newRowBytes, nodeCount, columns);
     }
 
     public double getTotalBytes() {

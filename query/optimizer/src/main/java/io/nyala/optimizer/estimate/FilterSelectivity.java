@@ -22,6 +22,8 @@ final class FilterSelectivity {
     /** Statistics lag behind writes, so a range beyond the known one is not assumed to be empty. */
     private static final double MIN_RANGE_SELECTIVITY = 1e-4;
 
+    private static final double MIN_GUESSED_SELECTIVITY = 0.02;
+
     private FilterSelectivity() {}
 
     /** Returns the selectivity of conjuncts, and narrows columns to the rows that pass. */
@@ -116,7 +118,10 @@ final class FilterSelectivity {
         }
         double oldWidth = estimate.maximum() - estimate.minimum() + step;
         double share = oldWidth > 0 ? (maximum - minimum + step) / oldWidth : 1;
-        share = Math.clamp(share, Math.max(MIN_RANGE_SELECTIVITY, Math.min(0.01, 1 / estimate.domainSize())), 1);
+        double minShare = estimate.isMeasured()
+                ? Math.clamp(1 / estimate.domainSize(), MIN_RANGE_SELECTIVITY, MIN_GUESSED_SELECTIVITY)
+                : MIN_GUESSED_SELECTIVITY;
+        share = Math.clamp(share, minShare, 1);
         narrowOperand(
                 operand,
                 estimate.restrictDomain(estimate.domainSize() * share).withRange(minimum, Math.max(minimum, maximum)),

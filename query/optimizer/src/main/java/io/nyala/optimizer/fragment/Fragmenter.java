@@ -7,6 +7,7 @@ import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
@@ -45,22 +46,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits an optimized plan into fragments. An operator runs where its input is, unless it needs rows to meet. */
 public final class Fragmenter {
-    /** An input of up to this size is processed on the coordinator, which saves a stage of messages. */
-    private static final double MAX_GATHER_BYTES = 2 << 20;
+    /** An aggregate is partitioned by only the keys that its consumer needs if each node still gets this many values. */
+    private static final double MIN_VALUES_PER_NODE = 1000;
 
     /** A writer needs this much data per partition before files from several nodes are large enough. */
     private static final double MIN_FILE_BYTES = 64 << 20;
 
     private final PlanningContext context;
     private final CardinalityEstimator estimator;
+    private final CostModel costModel;
     private final SharedPlans sharedPlans;
     private final FragmentBuilder builder;
     private final JoinDistributor joinDistributor;
     private final Map<Integer, Distribution> sharedDistributions = new HashMap<>();
 
+    /**
+     * What the consumer of a subplan would profit from.
+     *
+     * @param readRowCount the number of rows after which it stops reading
+     * @param keys the columns by which it groups or joins the rows
+     */
+    private record Preference(long readRowCount, List<Column> keys) {
+        static final Preference NONE = new Preference(Long.MAX_VALUE, List.of());
+    }
+
     public Fragmenter(PlanningState state) {
         this.context = state.context();
         this.estimator = state.estimator();
+        this.costModel = state.costModel();
         this.sharedPlans = state.sharedPlans();
         this.builder = new FragmentBuilder(state);
         this.joinDistributor = new JoinDistributor(state, this, builder);
@@ -72,26 +85,33 @@ public final class Fragmenter {
 
     /** Every branch of the result emits the outputs of node, in their order. */
     Distribution distributePlan(PlanNode node) {
-        return distributePlan(node, Long.MAX_VALUE);
+        return distributePlan(node, Preference.NONE);
+    }
+
+    /** Like distributePlan, for a consumer that saves a shuffle if the rows are grouped by some of columns. */
+    Distribution distributeForKeys(PlanNode node, List<Column> columns) {
+        return distributePlan(node, new Preference(Long.MAX_VALUE, columns));
     }
 
     Distribution gatherPlan(PlanNode node) {
         return builder.gatherRows(distributePlan(node), estimator.estimateNode(node));
     }
 
-    boolean isSmall(double byteCount) {
-        return byteCount <= MAX_GATHER_BYTES && context.isEnabled(OptionalRule.GATHER_SMALL_INPUTS);
+    /** Whether byteCount bytes of input are best processed on the coordinator, which saves a stage of messages. */
+    boolean isSmall(double byteCount, Distribution input) {
+        return costModel.prefersGather(byteCount, input.getNodeCount())
+                && context.isEnabled(OptionalRule.GATHER_SMALL_INPUTS);
     }
 
-    /** @param readRowCount the number of rows after which the consumer stops reading */
-    private Distribution distributePlan(PlanNode node, long readRowCount) {
+    private Distribution distributePlan(PlanNode node, Preference preference) {
         Distribution distribution = switch (node) {
-            case TableScan scan -> Distribution.createUnpartitioned(builder.createScan(scan, false, readRowCount));
+            case TableScan scan ->
+                Distribution.createUnpartitioned(builder.createScan(scan, false, preference.readRowCount));
             case Unary unary
             when NodeExpressions.containsExpression(unary, FunctionRegistry::requiresCoordinator) ->
                 gatherPlan(unary.input()).addOperator(unary);
-            case Project project -> distributeProject(project, readRowCount);
-            case Unary unary -> distributeUnary(unary);
+            case Project project -> distributeProject(project, preference);
+            case Unary unary -> distributeUnary(unary, preference.keys);
             case Join join -> joinDistributor.distributeJoin(join);
             case UnionAll union -> distributeUnion(union);
             case SharedScan scan -> distributeSharedScan(scan);
@@ -111,8 +131,15 @@ public final class Fragmenter {
         return distribution;
     }
 
-    private Distribution distributeProject(Project project, long readRowCount) {
-        Distribution input = distributePlan(project.input(), readRowCount);
+    private Distribution distributeProject(Project project, Preference preference) {
+        List<Column> inputKeys = new ArrayList<>();
+        for (Column key : preference.keys) {
+            int index = project.outputs().indexOf(key);
+            if (index >= 0 && project.expressions().get(index) instanceof Column column) {
+                inputKeys.add(column);
+            }
+        }
+        Distribution input = distributePlan(project.input(), new Preference(preference.readRowCount, inputKeys));
         if (project.outputs().equals(project.expressions())
                 && project.outputs().equals(project.input().getOutputColumns())) {
             return input;
@@ -120,15 +147,15 @@ public final class Fragmenter {
         return input.addOperator(project).renamePartitioning(project.outputs(), List.of(project.expressions()));
     }
 
-    private Distribution distributeUnary(Unary node) {
+    private Distribution distributeUnary(Unary node, List<Column> preferredKeys) {
         return switch (node) {
-            case Aggregate aggregate -> distributeAggregate(aggregate);
+            case Aggregate aggregate -> distributeAggregate(aggregate, preferredKeys);
             case Expand expand ->
                 distributePlan(expand.input())
                         .addOperator(expand)
                         .renamePartitioning(expand.outputs(), expand.projections());
             case Window window ->
-                groupPlan(window.input(), window.partitionBy()).addOperator(window);
+                groupPlan(window.input(), window.partitionBy(), preferredKeys).addOperator(window);
             case Sort sort -> gatherPlan(sort.input()).addOperator(sort);
             case TopN topN -> gatherFirstRows(topN, distributePlan(topN.input()), topN, topN.rowCount());
             case Limit limit
@@ -138,12 +165,13 @@ public final class Fragmenter {
                 long readCount = limit.offset() + limit.rowCount();
                 yield gatherFirstRows(
                         limit,
-                        distributePlan(limit.input(), readCount),
+                        distributePlan(limit.input(), new Preference(readCount, List.of())),
                         new Limit(limit.input(), 0, readCount),
                         readCount);
             }
             case TableWrite write -> distributeWriteInput(write).addOperator(write);
-            case Filter _, Unnest _, Project _ -> distributePlan(node.input()).addOperator(node);
+            case Filter _ -> distributeForKeys(node.input(), preferredKeys).addOperator(node);
+            case Unnest _, Project _ -> distributePlan(node.input()).addOperator(node);
         };
     }
 
@@ -154,14 +182,25 @@ public final class Fragmenter {
         }
         Estimate estimate = estimator.estimateNode(node.input());
         double partialRowCount = Math.min(estimate.rowCount(), (double) rowCount * input.getNodeCount());
-        return builder.gatherRows(
-                        input.addOperator(partial),
-                        new Estimate(partialRowCount, estimate.rowBytes(), estimate.columns()))
+        return builder.gatherRows(input.addOperator(partial), estimate.withRows(partialRowCount, estimate.rowBytes()))
                 .addOperator(node);
     }
 
-    private Distribution groupPlan(PlanNode node, List<Column> columns) {
-        return groupRows(distributePlan(node), estimator.estimateNode(node), columns);
+    private Distribution groupPlan(PlanNode node, List<Column> columns, List<Column> preferredKeys) {
+        Estimate estimate = estimator.estimateNode(node);
+        List<Column> hashColumns = chooseHashColumns(estimate, columns, preferredKeys);
+        Distribution input = distributeForKeys(node, hashColumns);
+        return input.isGroupedBy(columns) ? input : groupRows(input, estimate, hashColumns);
+    }
+
+    /** Returns the preferred ones among keys if they spread the rows evenly, and otherwise all keys. */
+    private List<Column> chooseHashColumns(Estimate estimate, List<Column> keys, List<Column> preferredKeys) {
+        List<Column> commonKeys = Plans.filterList(keys, preferredKeys::contains);
+        boolean isEven = !commonKeys.isEmpty()
+                && context.isEnabled(OptionalRule.ALIGN_PARTITIONING)
+                && estimate.columns().estimateGroupCount(commonKeys, estimate.rowCount())
+                        >= MIN_VALUES_PER_NODE * costModel.estimateReceiverCount(estimate.getTotalBytes());
+        return isEven ? commonKeys : keys;
     }
 
     /** Brings the rows that agree in columns to the same node. */
@@ -169,30 +208,30 @@ public final class Fragmenter {
         if (input.isGroupedBy(columns)) {
             return input;
         }
-        return columns.isEmpty() || isSmall(estimate.getTotalBytes())
+        return columns.isEmpty() || isSmall(estimate.getTotalBytes(), input)
                 ? builder.gatherRows(input, estimate)
                 : builder.shuffleRows(input, estimate, columns);
     }
 
-    private Distribution distributeAggregate(Aggregate aggregate) {
+    private Distribution distributeAggregate(Aggregate aggregate, List<Column> preferredKeys) {
         if (!AggregateSteps.canSplit(aggregate)) {
-            return groupPlan(aggregate.input(), aggregate.keys()).addOperator(aggregate);
+            return groupPlan(aggregate.input(), aggregate.keys(), preferredKeys).addOperator(aggregate);
         }
         AggregateSteps steps = new AggregateSteps(aggregate, context.columnAllocator());
+        Estimate stateEstimate = CostModel.estimateStates(
+                estimator.estimateNode(aggregate.input()),
+                estimator.estimateNode(aggregate).rowCount(),
+                Estimate.estimateRowBytes(steps.getStateOutputs()));
+        List<Column> hashColumns = chooseHashColumns(stateEstimate, aggregate.keys(), preferredKeys);
         Distribution states = distributeGroupingSets(aggregate.input(), steps);
         if (states == null) {
-            Distribution input = distributePlan(aggregate.input());
+            Distribution input = distributeForKeys(aggregate.input(), hashColumns);
             if (input.isGroupedBy(aggregate.keys())) {
                 return input.addOperator(aggregate);
             }
             states = input.addOperator(steps.createPartialStep());
         }
-        Estimate input = estimator.estimateNode(aggregate.input());
-        Estimate stateEstimate = new Estimate(
-                Math.min(input.rowCount(), estimator.estimateNode(aggregate).rowCount() * states.getNodeCount()),
-                Estimate.estimateRowBytes(steps.getStateOutputs()),
-                input.columns());
-        return groupRows(states, stateEstimate, aggregate.keys()).addOperator(steps.createFinalStep());
+        return groupRows(states, stateEstimate, hashColumns).addOperator(steps.createFinalStep());
     }
 
     /** Returns the partial states if input is an Expand, alone or in a union with the rows of the empty sets. */
@@ -247,7 +286,7 @@ public final class Fragmenter {
         if (keys.isEmpty()) {
             return estimate.getTotalBytes() >= MIN_FILE_BYTES ? input : builder.gatherRows(input, estimate);
         }
-        if (input.isOnCoordinator() && !isSmall(estimate.getTotalBytes()) && partitionCount > 1) {
+        if (input.isOnCoordinator() && !isSmall(estimate.getTotalBytes(), input) && partitionCount > 1) {
             return builder.shuffleRows(input, estimate, keys);
         }
         return hasLargeFiles ? input : groupRows(input, estimate, keys);

@@ -8,12 +8,14 @@ import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.estimate.Replication;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,15 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings the inputs of a join together at the least cost: by replication, broadcast, shuffle or gather. */
 final class JoinDistributor {
-    /** A join on the coordinator computes a build side up to this cost there too, and gathers any other. */
-    private static final double MAX_LOCAL_COMPUTE_NANOS = 2e6;
+    private final PlanningState state;
 
     private final PlanningContext context;
     private final Fragmenter fragmenter;
     private final FragmentBuilder builder;
     private final CardinalityEstimator estimator;
     private final CostModel costModel;
-    private final ScanReplicator replicator;
 
     JoinDistributor(PlanningState state, Fragmenter fragmenter, FragmentBuilder builder) {
         this.context = state.context();
@@ -39,7 +39,7 @@ final class JoinDistributor {
         this.builder = builder;
         this.estimator = state.estimator();
         this.costModel = state.costModel();
-        this.replicator = new ScanReplicator(state, builder);
+        this.state = state;
     }
 
     Distribution distributeJoin(Join join) {
@@ -47,9 +47,9 @@ final class JoinDistributor {
         Estimate build = estimator.estimateNode(join.right());
         // A NULL in a NULL-aware key concerns the rows of every node, so that key cannot partition them.
         List<JoinKey> keys = Plans.filterList(join.keys(), key -> key.nullMatching() != NullMatching.UNKNOWN);
-        Distribution left = fragmenter.distributePlan(join.left());
+        Distribution left = fragmenter.distributeForKeys(join.left(), Plans.mapList(keys, JoinKey::left));
         boolean isSmall =
-                fragmenter.isSmall(build.getTotalBytes() + (left.isOnCoordinator() ? 0 : probe.getTotalBytes()));
+                fragmenter.isSmall(build.getTotalBytes() + (left.isOnCoordinator() ? 0 : probe.getTotalBytes()), left);
         boolean canBroadcast = Plans.isLeftDriven(join.kind()) && !left.isOnCoordinator();
         if (FunctionRegistry.requiresCoordinator(join.condition())
                 || PlanProperties.readsWorkTable(join)
@@ -57,9 +57,9 @@ final class JoinDistributor {
             return joinOnCoordinator(join, left);
         }
         if (canBroadcast && isReplicationCheapest(join, left, keys)) {
-            return left.addOperator(input -> replaceInputs(join, input, replicator.replicatePlan(join.right())));
+            return left.addOperator(input -> replaceInputs(join, input, replicatePlan(join.right())));
         }
-        Distribution right = fragmenter.distributePlan(join.right());
+        Distribution right = fragmenter.distributeForKeys(join.right(), Plans.mapList(keys, JoinKey::right));
         if (keys.isEmpty() && left.branches().size() > 1) {
             return joinBranches(join, builder.gatherRows(left, probe), builder.gatherRows(right, build));
         }
@@ -75,18 +75,18 @@ final class JoinDistributor {
 
     private Distribution joinOnCoordinator(Join join, Distribution left) {
         Distribution gathered = builder.gatherRows(left, estimator.estimateNode(join.left()));
-        return replicator.canReplicate(join.right()) && replicator.estimateCost(join.right()) <= MAX_LOCAL_COMPUTE_NANOS
-                ? gathered.addOperator(input -> replaceInputs(join, input, replicator.replicatePlan(join.right())))
+        return Replication.isCheapToReplicate(join.right(), state)
+                ? gathered.addOperator(input -> replaceInputs(join, input, replicatePlan(join.right())))
                 : joinBranches(join, gathered, fragmenter.gatherPlan(join.right()));
     }
 
     private boolean isReplicationCheapest(Join join, Distribution left, List<JoinKey> keys) {
         Estimate build = estimator.estimateNode(join.right());
-        if (!costModel.fitsEveryNode(build) || !replicator.canReplicate(join.right())) {
+        if (!costModel.fitsEveryNode(build) || !Replication.canReplicate(join.right(), state)) {
             return false;
         }
         int nodeCount = left.getNodeCount();
-        double computeCost = replicator.estimateCost(join.right());
+        double computeCost = state.planCost().estimatePlan(join.right());
         double exchangeCost = left.branches().size() > 1
                 ? Double.POSITIVE_INFINITY
                 : costModel.estimateBroadcast(build, 1, nodeCount);
@@ -171,6 +171,14 @@ final class JoinDistributor {
             default -> Plans.isLeftDriven(join.kind()) ? left.partitioning() : right.partitioning();
         };
         return new Distribution(List.of(branch), partitioning);
+    }
+
+    private PlanNode replicatePlan(PlanNode root) {
+        PlanNode node = root instanceof TableScan scan
+                ? builder.createScan(scan, true, Long.MAX_VALUE).node()
+                : PlanTraversal.rewriteInputs(root, this::replicatePlan);
+        builder.recordRowCount(node, estimator.estimateNode(root).rowCount());
+        return node;
     }
 
     private static PlanNode replaceInputs(Join join, PlanNode left, PlanNode right) {

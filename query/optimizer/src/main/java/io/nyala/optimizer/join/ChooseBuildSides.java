@@ -1,8 +1,8 @@
 package io.nyala.optimizer.join;
 
-import io.nyala.optimizer.estimate.CardinalityEstimator;
-import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.estimate.Replication;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
@@ -11,26 +11,37 @@ import io.nyala.plan.PlanTraversal;
 
 /** Swaps the inputs of each join if building the hash table of its left input is cheaper. */
 public final class ChooseBuildSides {
-    private ChooseBuildSides() {}
+    private final PlanningState state;
 
-    public static PlanNode rewritePlan(PlanNode root, CardinalityEstimator estimator, CostModel costModel) {
-        PlanNode node = PlanTraversal.rewriteInputs(root, input -> rewritePlan(input, estimator, costModel));
-        if (!(root instanceof Join original) || !Plans.canSwapInputs(original)) {
-            return node;
-        }
-        // The original inputs have cached estimates.
-        Estimate left = estimator.estimateNode(original.left());
-        Estimate right = estimator.estimateNode(original.right());
-        Join swapped = Plans.swapInputs((Join) node);
-        if (PlanProperties.readsWorkTable(original)) {
+    public ChooseBuildSides(PlanningState state) {
+        this.state = state;
+    }
+
+    public PlanNode rewritePlan(PlanNode root) {
+        PlanNode node = PlanTraversal.rewriteInputs(root, this::rewritePlan);
+        // The decision reads the original inputs, whose estimates are cached.
+        return root instanceof Join join && Plans.canSwapInputs(join) && shouldSwap(join)
+                ? Plans.swapInputs((Join) node)
+                : node;
+    }
+
+    private boolean shouldSwap(Join join) {
+        Join swapped = Plans.swapInputs(join);
+        if (PlanProperties.readsWorkTable(join)) {
             // The executor builds the table of an invariant input once for all iterations.
-            return PlanProperties.readsWorkTable(original.left()) || !Plans.isLeftDriven(swapped.kind())
-                    ? node
-                    : swapped;
+            return !PlanProperties.readsWorkTable(join.left()) && Plans.isLeftDriven(swapped.kind());
         }
-        boolean hasKeys = !original.keys().isEmpty();
-        double cost = costModel.estimateJoin(left, right, hasKeys, Plans.isLeftDriven(original.kind()));
-        double swappedCost = costModel.estimateJoin(right, left, hasKeys, Plans.isLeftDriven(swapped.kind()));
-        return swappedCost < cost ? swapped : node;
+        return estimateCost(swapped) < estimateCost(join);
+    }
+
+    private double estimateCost(Join join) {
+        Estimate probe = state.estimator().estimateNode(join.left());
+        Estimate build = state.estimator().estimateNode(join.right());
+        boolean canBroadcast = Plans.isLeftDriven(join.kind());
+        double cost = state.costModel().estimateJoin(probe, build, !join.keys().isEmpty(), canBroadcast);
+        // A replicated build side lets the join run where the probe rows are. Any other needs one more fragment.
+        return canBroadcast && Replication.isCheapToReplicate(join.right(), state)
+                ? cost
+                : cost + state.costModel().estimateStage(Math.max(probe.nodeCount(), build.nodeCount()));
     }
 }

@@ -161,7 +161,11 @@ final class JoinEnumerator {
                 columns);
         // One copy of each key, at least, is dropped above the join.
         double rightBytes = kind.emitsRightColumns() ? Math.max(0, right.estimate.rowBytes() - Long.BYTES) : 0;
-        return new Estimate(rowCount, left.estimate.rowBytes() + rightBytes, columns);
+        return new Estimate(
+                rowCount,
+                left.estimate.rowBytes() + rightBytes,
+                CostModel.estimateJoinNodeCount(left.estimate, right.estimate),
+                columns);
     }
 
     private boolean isDependent(Candidate candidate) {

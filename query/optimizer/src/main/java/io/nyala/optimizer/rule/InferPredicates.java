@@ -6,6 +6,8 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.IsNull;
+import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
 import io.nyala.optimizer.tree.ColumnEquivalences;
@@ -82,7 +84,7 @@ public final class InferPredicates {
                         && conjunct.getChildren().getLast() instanceof Column right) {
                     addEquality(left, right);
                 } else if (conjunct instanceof Or
-                        || Expressions.getColumns(conjunct).size() == 1) {
+                        || (Expressions.getColumns(conjunct).size() == 1 && !(conjunct instanceof Not(IsNull _)))) {
                     predicates.add(conjunct);
                 }
             }
