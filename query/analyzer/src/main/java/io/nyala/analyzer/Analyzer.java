@@ -9,11 +9,12 @@ import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.DataType;
 import java.util.List;
+import java.util.function.Function;
 
 /** Resolves names and types, and checks privileges. One instance serves one statement, on one thread. */
 public final class Analyzer {
     private final AnalysisContext context;
-    private ParameterTypes parameters;
+    private final ParameterTypes parameters;
 
     public Analyzer(AnalysisContext context) {
         this.context = context;
@@ -22,13 +23,7 @@ public final class Analyzer {
 
     /** Checks the SELECT privilege on every relation. No result column has the type UNKNOWN. */
     public AnalyzedQuery analyzeQuery(Query query) {
-        Scope scope = createScope();
-        QueryPlan plan = QueryAnalyzer.analyzeQuery(scope, query);
-        if (parameters.hasUntypedOutput()) {
-            parameters = new ParameterTypes(new Parameters.Declared(parameters.getTypes()));
-            return analyzeQuery(query);
-        }
-        return scope.state().createResult(plan);
+        return runAnalysis(scope -> QueryAnalyzer.analyzeQuery(scope, query));
     }
 
     /**
@@ -37,13 +32,12 @@ public final class Analyzer {
      * VALUES list of constants, the root is a Values node whose outputs are the result columns.
      */
     public AnalyzedQuery analyzeInsertSource(TableMetadata table, List<String> columnNames, Query source) {
-        Scope scope = createScope();
-        return scope.state().createResult(new InsertAnalyzer(scope, table, columnNames).analyzeSource(source));
+        return runAnalysis(scope -> new InsertAnalyzer(scope, table, columnNames).analyzeSource(source));
     }
 
     /** Evaluates an expression without columns or subqueries, with an assignment cast to type. */
     public Literal evaluateConstant(SqlExpression expression, DataType type) {
-        Expression value = ExpressionBinder.bindAsType(createScope(), expression, type, "the statement");
+        Expression value = ExpressionBinder.bindAsType(createScope(false), expression, type, "the statement");
         return new Literal(ConstantFolder.evaluateConstant(value, context.evaluationContext()), type);
     }
 
@@ -56,7 +50,19 @@ public final class Analyzer {
         return TypeResolver.resolveExactType(typeName);
     }
 
-    private Scope createScope() {
-        return Scope.createRoot(new StatementState(context, parameters), List.of());
+    /** Runs analysis a second time if the first learned something that its earlier parts depend on. */
+    private AnalyzedQuery runAnalysis(Function<Scope, QueryPlan> analysis) {
+        Scope scope = createScope(false);
+        QueryPlan plan = analysis.apply(scope);
+        if (parameters.hasUntypedOutput() || scope.state().needsRowMarkers()) {
+            parameters.fixTypes();
+            scope = createScope(scope.state().needsRowMarkers());
+            plan = analysis.apply(scope);
+        }
+        return scope.state().createResult(plan);
+    }
+
+    private Scope createScope(boolean hasRowMarkers) {
+        return Scope.createRoot(new StatementState(context, parameters, hasRowMarkers), List.of());
     }
 }

@@ -63,12 +63,29 @@ final class JoinAnalyzer {
                 : new JoinClause(
                         join.condition() == null ? Literal.TRUE : bindCondition(scope, join.condition(), "JOIN/ON"),
                         scope.namespace().fields());
+        FromItem leftInput = isLeftPadded ? markRows(scope, left) : left;
+        FromItem rightInput = isRightPadded ? markRows(scope, right) : right;
         PlanNode plan = kind == JoinKind.INNER
                 ? planInnerJoin(scope, left.plan(), right.plan(), clause.condition(), isLateral)
-                : planOuterJoin(scope, kind, left, right, clause.condition(), isLateral);
-        Namespace items = (isLeftPadded ? left.namespace().markNullExtended() : left.namespace())
-                .concatenate(isRightPadded ? right.namespace().markNullExtended() : right.namespace());
-        return new FromItem(plan, new Namespace(items.items(), clause.fields()));
+                : planOuterJoin(scope, kind, leftInput, rightInput, clause.condition(), isLateral);
+        return new FromItem(
+                plan,
+                new Namespace(
+                        leftInput
+                                .namespace()
+                                .concatenate(rightInput.namespace())
+                                .items(),
+                        clause.fields()));
+    }
+
+    private static FromItem markRows(Scope scope, FromItem paddedSide) {
+        if (!scope.state().hasRowMarkers()) {
+            return new FromItem(paddedSide.plan(), paddedSide.namespace().withRowMarker(null));
+        }
+        ProjectionBuilder projection = new ProjectionBuilder(scope, paddedSide.plan());
+        projection.keepInputColumns();
+        Column marker = projection.addUnique("is_present", Literal.TRUE);
+        return new FromItem(projection.buildPlan(), paddedSide.namespace().withRowMarker(marker));
     }
 
     private static boolean canBeLateral(TableReference reference) {

@@ -7,6 +7,9 @@ import io.nyala.analyzer.Namespace.NamedItem;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Case;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.Star;
 import java.util.ArrayList;
@@ -56,16 +59,16 @@ final class NameBinder {
 
     static Expression bindWholeRow(Scope scope, List<String> qualifier) {
         NamedItem item = resolveItem(scope, qualifier);
-        if (item.isNullExtended()) {
-            throw new NyalaException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "a whole-row reference to \"" + item.name()
-                            + "\", the nullable side of an outer join, is not supported");
-        }
-        return scope.state()
+        Expression row = scope.state()
                 .buildNamedRow(
                         item.fields().stream().map(Field::name).toList(),
                         item.fields().stream().map(scope::useField).toList());
+        if (item.isPresent() == null) {
+            scope.state().requestRowMarkers();
+        }
+        return item.isPresent() instanceof Column marker
+                ? new Case(List.of(marker), List.of(row), new Literal(null, row.type()), row.type())
+                : row;
     }
 
     private static NamedItem resolveItem(Scope scope, List<String> qualifier) {

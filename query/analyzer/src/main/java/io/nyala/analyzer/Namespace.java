@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,12 +26,17 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
 
     /**
      * @param schemaName null unless the item is a table or view without an alias
-     * @param isNullExtended whether an outer join can pad the item with NULL
+     * @param isPresent TRUE, or for the padded side of an outer join a column that is NULL in the padded rows. Null if
+     *     the join has no such column; see StatementState.hasRowMarkers
      */
-    record NamedItem(String name, @Nullable String schemaName, List<Field> fields, boolean isNullExtended) {}
+    record NamedItem(
+            String name,
+            @Nullable String schemaName,
+            List<Field> fields,
+            @Nullable Expression isPresent) {}
 
     static Namespace ofItem(String name, @Nullable String schemaName, List<Field> fields) {
-        return new Namespace(List.of(new NamedItem(name, schemaName, fields, false)), fields);
+        return new Namespace(List.of(new NamedItem(name, schemaName, fields, Literal.TRUE)), fields);
     }
 
     /** Returns the names of both namespaces. */
@@ -57,12 +63,14 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
         }
     }
 
-    Namespace markNullExtended() {
-        return new Namespace(
-                items.stream()
-                        .map(item -> new NamedItem(item.name, item.schemaName, item.fields, true))
-                        .toList(),
-                fields);
+    /** Returns this namespace as the padded side of an outer join. An item keeps the marker of an inner outer join. */
+    Namespace withRowMarker(@Nullable Column marker) {
+        List<NamedItem> markedItems = items.stream()
+                .map(item -> Literal.TRUE.equals(item.isPresent)
+                        ? new NamedItem(item.name, item.schemaName, item.fields, marker)
+                        : item)
+                .toList();
+        return new Namespace(markedItems, fields);
     }
 
     /** @param qualifier a relation name, optionally after a schema name */
@@ -100,7 +108,12 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
     Set<Column> getColumns() {
         Set<Column> columns = new HashSet<>();
         fields.forEach(field -> Expressions.collectColumns(field.value, columns));
-        items.forEach(item -> item.fields.forEach(field -> Expressions.collectColumns(field.value, columns)));
+        for (NamedItem item : items) {
+            item.fields.forEach(field -> Expressions.collectColumns(field.value, columns));
+            if (item.isPresent instanceof Column marker) {
+                columns.add(marker);
+            }
+        }
         return columns;
     }
 

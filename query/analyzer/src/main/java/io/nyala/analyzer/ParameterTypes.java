@@ -12,6 +12,7 @@ import io.nyala.function.expression.Expressions;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,13 @@ final class ParameterTypes {
     /** Whether a result column's type was chosen before the type of its parameter was known. */
     boolean hasUntypedOutput() {
         return hasUntypedOutput;
+    }
+
+    /** Gives the type text to each parameter that has none yet. */
+    void fixTypes() {
+        if (values == null) {
+            Collections.copy(types, getTypes());
+        }
     }
 
     List<DataType> getTypes() {

@@ -31,10 +31,14 @@ final class StatementState {
     /** By identity: a record type has no field names, but its instance passes unchanged from column to column. */
     private final IdentityHashMap<DataType, List<String>> fieldNamesByRecordType = new IdentityHashMap<>(2);
 
+    private final boolean hasRowMarkers;
+
+    private boolean needsRowMarkers;
     private int relationCount;
     private int workTableCount;
 
-    StatementState(AnalysisContext context, ParameterTypes parameters) {
+    StatementState(AnalysisContext context, ParameterTypes parameters, boolean hasRowMarkers) {
+        this.hasRowMarkers = hasRowMarkers;
         this.context = context;
         this.parameters = parameters;
     }
@@ -49,6 +53,22 @@ final class StatementState {
 
     Placeholders getPlaceholders() {
         return placeholders;
+    }
+
+    /**
+     * Whether outer joins add a column that tells padded rows from rows of NULLs. Only a whole-row reference, as in
+     * count(t.*), needs it. Those are rare, so one that is found makes the analysis start again with markers.
+     */
+    boolean hasRowMarkers() {
+        return hasRowMarkers;
+    }
+
+    void requestRowMarkers() {
+        needsRowMarkers = true;
+    }
+
+    boolean needsRowMarkers() {
+        return needsRowMarkers;
     }
 
     int getRelationCount() {

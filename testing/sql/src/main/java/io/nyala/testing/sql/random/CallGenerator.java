@@ -36,6 +36,12 @@ final class CallGenerator {
                         ? new TypedSql("percentile_disc(0.5) WITHIN GROUP (ORDER BY " + value + ")", type)
                         : new TypedSql("mode() WITHIN GROUP (ORDER BY " + value + ")", type);
             case 7 -> {
+                if (type == ValueType.INTEGER) {
+                    String element = "(" + value + ")::bigint";
+                    yield new TypedSql(
+                            "array_agg(" + distinct + element + " ORDER BY " + element + chooseDirection() + ")",
+                            ValueType.ARRAY);
+                }
                 String text = expressions.generateValue(ValueType.TEXT) + " || ''";
                 yield new TypedSql(
                         "string_agg(" + distinct + text + ", ',' ORDER BY " + text + chooseDirection() + ")",

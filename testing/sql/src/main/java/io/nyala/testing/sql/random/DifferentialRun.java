@@ -42,7 +42,7 @@ public final class DifferentialRun {
             QueryGenerator.GeneratedQuery query = new QueryGenerator(schema, seed).generateStatement();
             QueryOutcome expected = QueryOutcome.executeStatement(postgres, query.sql());
             if (expected.isError()) {
-                // For example, PostgreSQL refuses a FULL JOIN without an equality.
+                // For example, PostgreSQL refuses a FULL JOIN without an equality, and times out on a huge join.
                 if (postgres.isClosed()) {
                     throw new SQLException(expected.errorMessage(), expected.sqlState());
                 }
@@ -73,7 +73,12 @@ public final class DifferentialRun {
             LocalCluster.executeSql(nyala, statement);
             LocalCluster.executeSql(postgres, PostgresServer.removePartitioning(statement));
         }
-        LocalCluster.executeSql(postgres, "SET statement_timeout = '2s'");
+        for (RandomSchema.Table table : schema.getLargeTables()) {
+            LocalCluster.executeSql(
+                    postgres,
+                    "CREATE INDEX ON %1$s (id); CREATE INDEX ON %1$s (k); ANALYZE %1$s".formatted(table.name()));
+        }
+        LocalCluster.executeSql(postgres, "SET statement_timeout = '500ms'");
     }
 
     private static String chooseDisabledRules(Choices choices) {

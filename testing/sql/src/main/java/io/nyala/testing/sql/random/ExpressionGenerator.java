@@ -36,8 +36,14 @@ final class ExpressionGenerator {
         return generateCondition(choices.chooseBelow(3));
     }
 
-    /** Compares a column of left with one of right, mostly for equality. */
+    /** Compares a column of left with one of right, mostly for equality. Large tables are linked by their keys. */
     String generateLink(List<TypedSql> left, List<TypedSql> right) {
+        List<TypedSql> leftKeys = left.stream().filter(RandomSchema::isKey).toList();
+        List<TypedSql> rightKeys = right.stream().filter(RandomSchema::isKey).toList();
+        if (queries.readsLargeTables() && !leftKeys.isEmpty() && !rightKeys.isEmpty()) {
+            return choices.chooseFrom(leftKeys).text() + " = "
+                    + choices.chooseFrom(rightKeys).text();
+        }
         TypedSql first = choices.chooseFrom(left);
         List<TypedSql> candidates = right.stream()
                 .filter(column -> column.type() == first.type()
@@ -84,7 +90,7 @@ final class ExpressionGenerator {
         };
     }
 
-    /** In a template, $i, $n, $f, $t, $d, $s and $b stand for operands of the types in the order of ValueType. */
+    /** In a template, $i, $n, $f, $t, $d, $s, $b, $v and $a stand for operands of the types in the order of ValueType. */
     private String chooseTemplate(ValueType type) {
         return switch (type) {
             case INTEGER ->
@@ -104,6 +110,8 @@ final class ExpressionGenerator {
                         "strpos($t, $t)",
                         "extract(day FROM $d)::integer",
                         "($i + 1)",
+                        "cardinality($a)",
+                        "$a[1]",
                         "(ARRAY[$i, $i])[$i]");
             case NUMERIC ->
                 choices.chooseFrom(
@@ -143,7 +151,10 @@ final class ExpressionGenerator {
                         "$d::timestamp",
                         "($s + INTERVAL '1 month')",
                         "($d - INTERVAL '90 minutes')",
-                        "date_trunc('day', $s)");
+                        "date_trunc('day', $s)",
+                        "($s + $v)");
+            case INTERVAL -> choices.chooseFrom("($v + $v)", "(- $v)", "($v * ($i % 3))");
+            case ARRAY -> choices.chooseFrom("ARRAY[$i, $i]::bigint[]", "($a || $a)", "$a[2:3]");
             case BOOLEAN ->
                 choices.chooseFrom(
                         "($t LIKE 'a%')",
@@ -160,6 +171,9 @@ final class ExpressionGenerator {
                         "(($i, $b) IN ((1, true), ($i, $b)))",
                         "($i = ANY (ARRAY[$i, $i]))",
                         "($i::numeric > 2.5)",
+                        "($i <> ALL ($a))",
+                        "($a && $a)",
+                        "($t >= $t)",
                         "$b");
         };
     }
@@ -168,7 +182,7 @@ final class ExpressionGenerator {
         StringBuilder text = new StringBuilder();
         int copiedLength = 0;
         for (int index = template.indexOf('$'); index >= 0; index = template.indexOf('$', copiedLength)) {
-            ValueType type = ValueType.values()["inftdsb".indexOf(template.charAt(index + 1))];
+            ValueType type = ValueType.values()["inftdsbva".indexOf(template.charAt(index + 1))];
             text.append(template, copiedLength, index)
                     .append('(')
                     .append(generateValue(type, depth))

@@ -21,13 +21,17 @@ final class QueryGenerator {
     private final List<SharedTable> commonTables = new ArrayList<>();
     private int tableBudget;
     private int aliasCount;
-    private boolean canUseLargeTable;
+    private final boolean readsLargeTables;
 
     QueryGenerator(RandomSchema schema, long seed) {
         this.choices = new Choices(seed);
         this.schema = schema;
-        this.canUseLargeTable = choices.chooseWithPercent(6);
-        this.tableBudget = 1 + choices.chooseBelow(canUseLargeTable ? 2 : 5);
+        this.readsLargeTables = choices.chooseWithPercent(12);
+        this.tableBudget = 1 + choices.chooseBelow(readsLargeTables ? 3 : 5);
+    }
+
+    boolean readsLargeTables() {
+        return readsLargeTables;
     }
 
     static String chooseDirection(Choices choices) {
@@ -35,7 +39,7 @@ final class QueryGenerator {
     }
 
     GeneratedQuery generateStatement() {
-        String with = !canUseLargeTable && choices.chooseWithPercent(15) ? generateWithClause() : "";
+        String with = !readsLargeTables && choices.chooseWithPercent(15) ? generateWithClause() : "";
         List<ValueType> types = choices.generateList(4, choices::chooseType);
         boolean isOrdered = choices.chooseWithPercent(25);
         return new GeneratedQuery(
@@ -100,6 +104,13 @@ final class QueryGenerator {
     }
 
     private String generateBody(List<ValueType> types, List<TypedSql> outerColumns) {
+        if (aliasCount < 8 && choices.chooseWithPercent(4)) {
+            String order = IntStream.rangeClosed(1, types.size())
+                    .mapToObj(number -> number + chooseDirection(choices))
+                    .collect(Collectors.joining(", "));
+            return "SELECT * FROM (SELECT DISTINCT ON (1) * FROM (" + generateQuery(types, outerColumns)
+                    + ") a ORDER BY " + order + ") b";
+        }
         if (tableBudget < 2 || !choices.chooseWithPercent(15)) {
             return generateSelect(types, outerColumns, false);
         }
@@ -112,7 +123,8 @@ final class QueryGenerator {
         Source source = generateSource(outerColumns);
         ExpressionGenerator inputExpressions = createExpressions(source.columns(), outerColumns);
         List<String> conditions = new ArrayList<>();
-        while (!outerColumns.isEmpty() && choices.chooseWithPercent(conditions.isEmpty() ? 70 : 20)) {
+        int linkPercent = readsLargeTables ? 100 : 70;
+        while (!outerColumns.isEmpty() && choices.chooseWithPercent(conditions.isEmpty() ? linkPercent : 20)) {
             conditions.add(inputExpressions.generateLink(source.columns(), outerColumns));
         }
         while (choices.chooseWithPercent(conditions.isEmpty() ? 55 : 20)) {
@@ -206,7 +218,9 @@ final class QueryGenerator {
 
     private Source generateSource(List<TypedSql> outerColumns) {
         Source source = generatePrimary(outerColumns);
-        while (tableBudget > 0 && choices.chooseWithPercent(50)) {
+        boolean canJoin =
+                !readsLargeTables || RandomSchema.isKey(source.columns().getFirst());
+        while (canJoin && tableBudget > 0 && choices.chooseWithPercent(50)) {
             source = generateJoin(source, outerColumns);
         }
         return source;
@@ -219,11 +233,11 @@ final class QueryGenerator {
         if (isLateral) {
             right = generateLateralItem(Stream.concat(left.columns().stream(), outerColumns.stream())
                     .toList());
-        } else if (tableBudget > 1 && choices.chooseWithPercent(15)) {
+        } else if (tableBudget > 1 && !readsLargeTables && choices.chooseWithPercent(15)) {
             Source nested = generateJoin(generatePrimary(outerColumns), outerColumns);
             right = new Source("(" + nested.sql() + ")", nested.columns());
         } else {
-            right = generatePrimary(outerColumns);
+            right = readsLargeTables ? readAnyTable() : generatePrimary(outerColumns);
         }
         List<TypedSql> columns =
                 Stream.concat(left.columns().stream(), right.columns().stream()).toList();
@@ -232,7 +246,7 @@ final class QueryGenerator {
                 ? "true"
                 : expressions.generateLink(right.columns(), left.columns());
         if (choices.chooseWithPercent(35)) {
-            condition += choices.chooseFrom(" AND ", " AND ", " AND ", " OR ")
+            condition += (readsLargeTables || choices.chooseWithPercent(75) ? " AND " : " OR ")
                     + (kind.startsWith("FULL")
                             ? generateWithoutSubqueries(expressions::generateCondition)
                             : expressions.generateCondition());
@@ -251,6 +265,7 @@ final class QueryGenerator {
         String second = expressions.generateValue(ValueType.INTEGER);
         String call = choices.chooseFrom(
                 "generate_series(1, " + first + " % 4)",
+                "unnest(" + expressions.generateValue(ValueType.ARRAY) + ")",
                 "unnest(ARRAY[" + first + ", " + second + "])",
                 "(VALUES (" + first + "), (" + second + "))");
         return nameSource(call, List.of(ValueType.INTEGER));
@@ -263,11 +278,13 @@ final class QueryGenerator {
                     commonTables.getFirst().name(), commonTables.getFirst().types());
         } else if (tableBudget > 0 && aliasCount < 8 && choices.chooseWithPercent(22)) {
             return generateDerivedTable(outerColumns);
-        } else if (canUseLargeTable) {
-            canUseLargeTable = false;
-            return readTable(schema.getLargeTable());
         }
-        return readTable(choices.chooseFrom(schema.getSmallTables()));
+        return readAnyTable();
+    }
+
+    private Source readAnyTable() {
+        boolean isLarge = readsLargeTables && choices.chooseWithPercent(85);
+        return readTable(choices.chooseFrom(isLarge ? schema.getLargeTables() : schema.getSmallTables()));
     }
 
     private Source generateDerivedTable(List<TypedSql> outerColumns) {

@@ -12,8 +12,9 @@ final class RandomSchema {
     /** @param columns the first is the unique integer "id" */
     record Table(String name, List<TypedSql> columns, int rowCount) {}
 
-    /** The last table spans several batches. */
-    private static final List<Integer> ROW_COUNTS = List.of(0, 1, 4, 7, 12, 12, 20, 30, 5_000);
+    private static final List<Integer> SMALL_ROW_COUNTS = List.of(0, 1, 4, 7, 12, 12, 20, 30);
+    /** Up to several batches. */
+    private static final List<Integer> LARGE_ROW_COUNTS = List.of(300, 2_500, 9_000);
 
     private static final List<ValueType> PARTITION_KEY_TYPES =
             List.of(ValueType.INTEGER, ValueType.TEXT, ValueType.DATE, ValueType.BOOLEAN);
@@ -24,15 +25,21 @@ final class RandomSchema {
 
     RandomSchema(long seed) {
         choices = new Choices(seed);
-        ROW_COUNTS.forEach(this::generateTable);
+        SMALL_ROW_COUNTS.forEach(this::generateTable);
+        LARGE_ROW_COUNTS.forEach(this::generateTable);
     }
 
     List<Table> getSmallTables() {
-        return tables.subList(0, tables.size() - 1);
+        return tables.subList(0, SMALL_ROW_COUNTS.size());
     }
 
-    Table getLargeTable() {
-        return tables.getLast();
+    List<Table> getLargeTables() {
+        return tables.subList(SMALL_ROW_COUNTS.size(), tables.size());
+    }
+
+    /** Whether column is id or k, which have many distinct values in a large table. */
+    static boolean isKey(TypedSql column) {
+        return column.text().endsWith(".id") || column.text().endsWith(".k");
     }
 
     List<String> getStatements() {
@@ -41,19 +48,23 @@ final class RandomSchema {
 
     private void generateTable(int rowCount) {
         String name = "t" + tables.size();
+        boolean isLarge = LARGE_ROW_COUNTS.contains(rowCount);
         List<TypedSql> columns =
                 new ArrayList<>(List.of(new TypedSql("id", ValueType.INTEGER), new TypedSql("k", ValueType.INTEGER)));
         for (ValueType type : ValueType.values()) {
-            columns.add(new TypedSql(type.name().substring(0, 2).toLowerCase(Locale.ROOT) + "_value", type));
+            columns.add(new TypedSql(type.name().toLowerCase(Locale.ROOT) + "_value", type));
         }
         List<String> partitionKey = columns.stream()
-                .skip(1)
+                .skip(isLarge ? 2 : 1)
                 .filter(column -> PARTITION_KEY_TYPES.contains(column.type()) && choices.chooseWithPercent(25))
-                .limit(rowCount > 100 ? 1 : 2)
+                .limit(isLarge ? 1 : 2)
                 .map(TypedSql::text)
                 .toList();
         String definitions = columns.stream()
-                .map(column -> column.text() + " " + column.type().chooseSqlName(choices))
+                .map(column -> column.text() + " "
+                        + (isLarge && column.type() == ValueType.INTEGER
+                                ? "bigint"
+                                : column.type().chooseSqlName(choices)))
                 .collect(Collectors.joining(", "));
         statements.add("CREATE TABLE " + name + " (" + definitions + ")"
                 + (partitionKey.isEmpty() ? "" : " PARTITIONED BY (" + String.join(", ", partitionKey) + ")"));
@@ -64,20 +75,20 @@ final class RandomSchema {
             int endId = Math.min(rowCount, firstId + 1 + choices.chooseBelow(rowCount));
             statements.add("INSERT INTO " + name + " VALUES "
                     + IntStream.range(firstId, endId)
-                            .mapToObj(id -> generateRow(id, columns, nullPercents))
+                            .mapToObj(id -> generateRow(id, isLarge ? rowCount / 2 : 8, columns, nullPercents))
                             .collect(Collectors.joining(", ")));
             firstId = endId;
         }
         tables.add(new Table(name, columns, rowCount));
     }
 
-    private String generateRow(int id, List<TypedSql> columns, List<Integer> nullPercents) {
+    private String generateRow(int id, int keyCount, List<TypedSql> columns, List<Integer> nullPercents) {
         StringJoiner row = new StringJoiner(", ", "(", ")").add(Integer.toString(id));
         for (int index = 1; index < columns.size(); index++) {
-            row.add(
-                    choices.chooseWithPercent(nullPercents.get(index))
-                            ? "NULL"
-                            : columns.get(index).type().generateLiteral(choices));
+            String value = index == 1
+                    ? Integer.toString(choices.chooseBelow(1 + choices.chooseBelow(keyCount)))
+                    : columns.get(index).type().generateLiteral(choices);
+            row.add(choices.chooseWithPercent(nullPercents.get(index)) ? "NULL" : value);
         }
         return row.toString();
     }

@@ -8,13 +8,16 @@ import java.util.List;
 @SuppressWarnings("ImmutableEnumChecker")
 enum ValueType {
     INTEGER("integer", "bigint", "smallint"),
-    NUMERIC("numeric(8,2)", "numeric(24,3)", "numeric(5,0)"),
+    NUMERIC("numeric(8,2)", "numeric(24,3)", "numeric(5,0)", "numeric"),
     /** Multiples of 0.25, whose sums are exact in any order. */
-    DOUBLE("double precision"),
+    DOUBLE("double precision", "real"),
     TEXT("text", "varchar(12)"),
     DATE("date"),
-    TIMESTAMP("timestamp"),
-    BOOLEAN("boolean");
+    TIMESTAMP("timestamp", "timestamptz"),
+    BOOLEAN("boolean"),
+    /** Days and a few minutes, so that equal values have equal text. */
+    INTERVAL("interval"),
+    ARRAY("bigint[]");
 
     private static final List<String> WORDS =
             List.of("", "a", "ab", "abc", "B", "b", "ba", "north", "north west", "é", "z%");
@@ -44,6 +47,9 @@ enum ValueType {
                 "TIMESTAMP '" + LocalDate.of(2026, 1, 30).plusDays(choices.chooseBelow(3))
                         + choices.chooseFrom(" 00:00'", " 06:30'", " 23:59:59.5'");
             case BOOLEAN -> choices.chooseFrom("true", "false");
+            case INTERVAL ->
+                "INTERVAL '" + choices.chooseFrom("0", "1 day", "-2 days", "1 minute", "1 day 2 minutes") + "'";
+            case ARRAY -> "'{" + choices.chooseFrom("", "1", "2", "1,2", "2,1", "1,NULL", "3,3,3") + "}'::bigint[]";
         };
     }
 
