@@ -8,7 +8,7 @@ public enum OptionalRule {
     SIMPLIFY_SUBQUERIES,
     REMOVE_REDUNDANT_OPERATORS,
     SHARE_SUBPLANS,
-    INLINE_SUBPLANS,
+
     REORDER_JOINS,
     AGGREGATE_EAGERLY,
     AGGREGATE_BEFORE_EXPAND,
@@ -17,9 +17,12 @@ public enum OptionalRule {
     REDUCE_PROBE_SIDES,
     SPLIT_DISTINCT_AGGREGATES,
     PUSH_LIMITS,
+    FILTER_RANKS_EARLY,
     PRUNE_PARTITIONS,
     ALIGN_PARTITIONING,
     REPLICATE_SCANS,
     BROADCAST_JOINS,
-    GATHER_SMALL_INPUTS
+    GATHER_SMALL_INPUTS,
+    /** If disabled, the rules that depend on estimates apply wherever they are valid, so small test data reaches them. */
+    CHECK_BENEFITS
 }

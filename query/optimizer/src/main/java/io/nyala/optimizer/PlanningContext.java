@@ -21,6 +21,11 @@ public record PlanningContext(
         int workerCount,
         long nodeMemoryBytes,
         Set<OptionalRule> disabledRules) {
+    /** Whether to apply a valid rewrite for which the estimates say isBeneficial. */
+    public boolean acceptsRewrite(boolean isBeneficial) {
+        return isBeneficial || !isEnabled(OptionalRule.CHECK_BENEFITS);
+    }
+
     public boolean isEnabled(OptionalRule rule) {
         return !disabledRules.contains(rule);
     }

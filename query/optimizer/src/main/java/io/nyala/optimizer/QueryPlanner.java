@@ -10,6 +10,7 @@ import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.join.ReorderJoins;
 import io.nyala.optimizer.partition.FoldPartitionExtremes;
 import io.nyala.optimizer.rule.AggregateEagerly;
+import io.nyala.optimizer.rule.FilterRanksEarly;
 import io.nyala.optimizer.rule.InferPredicates;
 import io.nyala.optimizer.rule.InheritInputOrder;
 import io.nyala.optimizer.rule.MergeProjections;
@@ -89,6 +90,7 @@ public final class QueryPlanner {
         applyRule(OptionalRule.PUSH_LIMITS, PushLimits::rewritePlan);
         pruneColumns();
         applyRule(MergeProjections::rewritePlan);
+        applyRule(OptionalRule.FILTER_RANKS_EARLY, root -> FilterRanksEarly.rewritePlan(root, state));
         applyRule(OptionalRule.REDUCE_PROBE_SIDES, new ReduceProbeSides(state)::rewritePlan);
         return new Fragmenter(state).createFragments(plan);
     }
@@ -119,7 +121,7 @@ public final class QueryPlanner {
     /** Applies the cost-based rules to one tree. They have already been applied to the shared plans that it reads. */
     private PlanNode planJoins(PlanNode original) {
         PlanNode root = original;
-        if (context.isEnabled(OptionalRule.INLINE_SUBPLANS)) {
+        if (context.isEnabled(OptionalRule.CHECK_BENEFITS)) {
             root = new InlineSharedPlans(state, sharingRule::isOptional).rewritePlan(root);
         }
         if (context.isEnabled(OptionalRule.REORDER_JOINS)) {
@@ -133,7 +135,7 @@ public final class QueryPlanner {
             root = new ChooseBuildSides(state).rewritePlan(root);
         }
         return context.isEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES)
-                ? DeduplicateBuildSides.rewritePlan(root, state.estimator())
+                ? DeduplicateBuildSides.rewritePlan(root, state)
                 : root;
     }
 

@@ -102,6 +102,29 @@ final class FragmentationTest {
     }
 
     @Test
+    void filtersRanksBeforeTheExchangeOnlyIfNoCallNeedsTheOtherRows() {
+        String sql =
+                "SELECT * FROM (SELECT id, %s r FROM shipments WINDOW w AS (PARTITION BY depot_id ORDER BY weight DESC)) t WHERE r <= 3";
+
+        assertThat(explainQuery(sql.formatted("rank() OVER w")))
+                .containsSubsequence("on source nodes", "Rank Filter 3 by weight DESC per [depot_id]", "Scan");
+        assertThat(explainQuery(sql.formatted("dense_rank() OVER w"))).doesNotContain("Rank Filter");
+        assertThat(explainQuery(sql.formatted("lead(id) OVER w, rank() OVER w")))
+                .doesNotContain("Rank Filter");
+    }
+
+    @Test
+    void partitionsAnAggregateByTheKeysOfTheWindowAboveItIfTheyAreMany() {
+        String sql =
+                "SELECT %s, rank() OVER (PARTITION BY %1$s ORDER BY sum(weight)) FROM shipments GROUP BY customer_id, status";
+
+        assertThat(explainQuery(sql.formatted("customer_id")))
+                .containsOnlyOnce("output: hash(")
+                .contains("hash(customer_id)");
+        assertThat(explainQuery(sql.formatted("status"))).contains("hash(customer_id, status)", "hash(status)");
+    }
+
+    @Test
     void keepsTheOrderOfASortedSubqueryOnlyWhereItIsVisible() {
         assertThat(explainQuery("SELECT array_agg(id) FROM (SELECT id FROM depots ORDER BY capacity) t"))
                 .contains("array_agg(id ORDER BY capacity)");

@@ -198,6 +198,12 @@ public sealed interface PlanNode {
         }
     }
 
+    /**
+     * May drop any row that key orders strictly after at least maxRank rows of its partition, and may also keep it. It
+     * shrinks the input of a Window of which only the rows with a rank of at most maxRank are used.
+     */
+    record RankFilter(PlanNode input, List<Column> partitionBy, SortKey key, int maxRank) implements Unary {}
+
     record Sort(PlanNode input, List<SortKey> keys) implements Unary {}
 
     record TopN(PlanNode input, List<SortKey> keys, long rowCount) implements Unary {}

@@ -97,6 +97,9 @@ public final class PlanPrinter {
             case PlanNode.DependentJoin join ->
                 "Dependent " + formatWords(join.kind()) + " Join" + formatCondition(join.condition());
             case PlanNode.Window window -> formatWindow(window);
+            case PlanNode.RankFilter filter ->
+                "Rank Filter " + filter.maxRank() + " by " + formatSortKeys(List.of(filter.key())) + " per"
+                        + formatColumns(filter.partitionBy());
             case PlanNode.Sort sort -> "Sort by " + formatSortKeys(sort.keys());
             case PlanNode.TopN topN -> "Top " + topN.rowCount() + " by " + formatSortKeys(topN.keys());
             case PlanNode.Limit limit ->

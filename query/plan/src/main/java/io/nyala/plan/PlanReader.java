@@ -39,6 +39,9 @@ final class PlanReader extends ExpressionReader {
             case JOIN -> readJoin();
             case WINDOW ->
                 new PlanNode.Window(readNode(), readColumns(), readSortKeys(), readList(this::readWindowCall));
+            case RANK_FILTER ->
+                new PlanNode.RankFilter(
+                        readNode(), readColumns(), readSortKeys().get(0), input.readUInt32());
             case SORT -> new PlanNode.Sort(readNode(), readSortKeys());
             case TOP_N -> new PlanNode.TopN(readNode(), readSortKeys(), input.readInt64());
             case LIMIT -> new PlanNode.Limit(readNode(), input.readInt64(), input.readInt64());

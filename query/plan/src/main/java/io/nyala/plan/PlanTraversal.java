@@ -105,6 +105,8 @@ public final class PlanTraversal {
             case Join join -> new Join(join.kind(), first, last, join.keys(), join.condition(), join.mark());
             case DependentJoin join -> new DependentJoin(join.kind(), first, last, join.condition(), join.mark());
             case Window window -> new Window(first, window.partitionBy(), window.orderBy(), window.calls());
+            case PlanNode.RankFilter filter ->
+                new PlanNode.RankFilter(first, filter.partitionBy(), filter.key(), filter.maxRank());
             case Sort sort -> new Sort(first, sort.keys());
             case TopN topN -> new TopN(first, topN.keys(), topN.rowCount());
             case Limit limit -> new Limit(first, limit.offset(), limit.rowCount());

@@ -121,6 +121,12 @@ final class PlanWriter extends ExpressionWriter {
                 writeSortKeys(window.orderBy());
                 writeList(window.calls(), this::writeWindowCall);
             }
+            case PlanNode.RankFilter filter -> {
+                writeHeader(NodeTag.RANK_FILTER, node);
+                writeColumns(filter.partitionBy());
+                writeSortKeys(List.of(filter.key()));
+                output.writeUInt32NoTag(filter.maxRank());
+            }
             case PlanNode.Sort sort -> {
                 writeHeader(NodeTag.SORT, node);
                 writeSortKeys(sort.keys());

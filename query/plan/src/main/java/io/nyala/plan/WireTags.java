@@ -14,6 +14,7 @@ final class WireTags {
         EXPAND,
         JOIN,
         WINDOW,
+        RANK_FILTER,
         SORT,
         TOP_N,
         LIMIT,

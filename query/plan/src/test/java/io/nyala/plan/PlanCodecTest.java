@@ -28,6 +28,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
@@ -96,7 +97,10 @@ final class PlanCodecTest {
                 List.of(new AggregateCall("sum", List.of(WEIGHT), FLAG, true, ORDER, List.of(TAGS), List.of(WEIGHT))),
                 AggregateStep.MERGE);
         node = new Window(node, List.of(ID), ORDER, List.of(new WindowCall("lag", List.of(ID), FLAG, frame, WEIGHT)));
-        node = new Limit(new TopN(new Sort(node, ORDER), ORDER, 10), 2, Long.MAX_VALUE);
+        node = new Limit(
+                new TopN(new Sort(new RankFilter(node, List.of(ID), ORDER.getLast(), 3), ORDER), ORDER, 10),
+                2,
+                Long.MAX_VALUE);
         node = new UnionAll(
                 List.of(node, new Values(List.of(ID), List.of(List.of(Literal.TRUE)))),
                 List.of(List.of(ID), List.of(WEIGHT)),

@@ -77,6 +77,7 @@ public final class PipelineCompiler {
             case PlanNode.Project node -> StreamingCompiler.compileProject(this, node, demand);
             case PlanNode.Unnest node -> StreamingCompiler.compileUnnest(this, node, demand);
             case PlanNode.Expand node -> StreamingCompiler.compileExpand(this, node);
+            case PlanNode.RankFilter node -> StreamingCompiler.compileRankFilter(this, node, demand);
             case PlanNode.Limit node -> StreamingCompiler.compileLimit(this, node, demand);
             case PlanNode.UnionAll node -> StreamingCompiler.compileUnionAll(this, node, demand);
             case PlanNode.Join node -> JoinCompiler.compileJoin(this, node, demand);

@@ -6,9 +6,11 @@ import io.nyala.execution.operator.ProjectOperator;
 import io.nyala.execution.operator.SelectOperator;
 import io.nyala.execution.operator.SharedLimit;
 import io.nyala.execution.operator.UnnestOperator;
+import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.sort.RankFilterOperator;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
@@ -67,6 +69,16 @@ final class StreamingCompiler {
         EvaluationContext context = compiler.environment.evaluationContext();
         return input.addOperator(
                 () -> new ExpandOperator(node, input.columns(), context), compiler.getStatistics(node), node.outputs());
+    }
+
+    static RowStream compileRankFilter(PipelineCompiler compiler, PlanNode.RankFilter node, Demand demand) {
+        Demand inputDemand = Demand.of(demand.columns(), false)
+                .addColumns(node.partitionBy())
+                .addColumns(List.of(node.key().column()));
+        RowStream input = compiler.compileNode(node.input(), inputDemand);
+        NodeContext context = compiler.createContext(node);
+        return input.addOperator(
+                () -> new RankFilterOperator(node, input.columns(), context), context.statistics(), input.columns());
     }
 
     static RowStream compileLimit(PipelineCompiler compiler, PlanNode.Limit node, Demand demand) {

@@ -21,6 +21,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
@@ -48,6 +49,8 @@ import java.util.Set;
 public final class CardinalityEstimator {
     private static final double DEFAULT_SET_SIZE = 10;
     private static final double DEFAULT_ITERATION_COUNT = 10;
+    /** Each instance of a RankFilter passes the best rows so far, not only the best overall. */
+    private static final double RANK_FILTER_EXCESS = 10;
 
     private final PartitionPruner pruner;
     private final SharedPlans sharedPlans;
@@ -183,6 +186,13 @@ public final class CardinalityEstimator {
                         outputs.subList(unnest.input().getOutputColumns().size(), outputs.size()), rowCount);
             }
             case Window window -> columns.addUnknown(Plans.mapList(window.calls(), WindowCall::output), rowCount);
+            case RankFilter filter ->
+                rowCount = Math.min(
+                        rowCount,
+                        columns.estimateGroupCount(filter.partitionBy(), rowCount)
+                                * filter.maxRank()
+                                * input.nodeCount()
+                                * RANK_FILTER_EXCESS);
             case TopN topN -> rowCount = Math.min(rowCount, (double) topN.rowCount());
             case Limit limit -> rowCount = Math.min(rowCount, (double) limit.rowCount());
             case TableWrite _ -> rowCount = 1;

@@ -14,6 +14,9 @@ public final class CostModel {
     private static final double GROUP_ROW_NANOS = 4;
     private static final double GROUP_KEY_BYTE_NANOS = 0.4;
     private static final double SORT_ROW_NANOS = 100;
+    /** Weighs work on few nodes against work on many: 0 would minimize total CPU time, and 1 latency. */
+    private static final double LATENCY_EXPONENT = 0.75;
+
     private static final double CACHE_BYTES = 1 << 20;
     private static final double CACHE_MISS_NANOS = 15;
     private static final double TRANSFER_ROW_NANOS = 4;
@@ -112,9 +115,7 @@ public final class CostModel {
             rowNanos += CACHE_MISS_NANOS;
         }
         Estimate states = estimateStates(input, output.rowCount(), output.rowBytes());
-        // Work on few nodes delays a query more than the same work on many. The square root weighs latency and
-        // throughput equally.
-        double serialWeight = Math.sqrt(Math.max(1, (double) nodeCount / output.nodeCount()));
+        double serialWeight = Math.pow(Math.max(1, (double) nodeCount / output.nodeCount()), LATENCY_EXPONENT);
         return input.rowCount() * rowNanos
                 + (states.rowCount() * rowNanos + estimateTransfer(states)) * serialWeight
                 + (double) nodeCount * output.nodeCount() * STREAM_NANOS

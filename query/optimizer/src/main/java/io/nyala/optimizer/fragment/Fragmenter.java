@@ -21,6 +21,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
@@ -170,7 +171,8 @@ public final class Fragmenter {
                         readCount);
             }
             case TableWrite write -> distributeWriteInput(write).addOperator(write);
-            case Filter _ -> distributeForKeys(node.input(), preferredKeys).addOperator(node);
+            case Filter _, RankFilter _ ->
+                distributeForKeys(node.input(), preferredKeys).addOperator(node);
             case Unnest _, Project _ -> distributePlan(node.input()).addOperator(node);
         };
     }
@@ -198,8 +200,8 @@ public final class Fragmenter {
         List<Column> commonKeys = Plans.filterList(keys, preferredKeys::contains);
         boolean isEven = !commonKeys.isEmpty()
                 && context.isEnabled(OptionalRule.ALIGN_PARTITIONING)
-                && estimate.columns().estimateGroupCount(commonKeys, estimate.rowCount())
-                        >= MIN_VALUES_PER_NODE * costModel.estimateReceiverCount(estimate.getTotalBytes());
+                && context.acceptsRewrite(estimate.columns().estimateGroupCount(commonKeys, estimate.rowCount())
+                        >= MIN_VALUES_PER_NODE * costModel.estimateReceiverCount(estimate.getTotalBytes()));
         return isEven ? commonKeys : keys;
     }
 

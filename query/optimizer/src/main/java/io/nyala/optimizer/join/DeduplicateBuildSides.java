@@ -2,7 +2,7 @@ package io.nyala.optimizer.join;
 
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
@@ -19,21 +19,21 @@ public final class DeduplicateBuildSides {
 
     private DeduplicateBuildSides() {}
 
-    public static PlanNode rewritePlan(PlanNode root, CardinalityEstimator estimator) {
+    public static PlanNode rewritePlan(PlanNode root, PlanningState state) {
         return PlanTraversal.rewriteBottomUp(root, node -> {
             if (!(node instanceof Join join) || join.kind().emitsRightColumns()) {
                 return node;
             }
-            Estimate build = estimator.estimateNode(join.right());
+            Estimate build = state.estimator().estimateNode(join.right());
             List<Column> columns = join.right().getOutputColumns();
             // Without columns, an aggregate would turn an empty input into a row.
-            boolean isWorthwhile = !columns.isEmpty()
-                    && build.rowCount() >= MIN_ROW_COUNT
-                    && build.columns().estimateGroupCount(columns, build.rowCount())
-                            <= MAX_DISTINCT_SHARE * build.rowCount()
+            boolean isValid = !columns.isEmpty()
                     && (join.condition().equals(Literal.TRUE)
                             || columns.stream().allMatch(column -> Predicates.hasExactEquality(column.type())));
-            return isWorthwhile
+            boolean isBeneficial = build.rowCount() >= MIN_ROW_COUNT
+                    && build.columns().estimateGroupCount(columns, build.rowCount())
+                            <= MAX_DISTINCT_SHARE * build.rowCount();
+            return isValid && state.context().acceptsRewrite(isBeneficial)
                     ? PlanTraversal.replaceInputs(
                             join, List.of(join.left(), Plans.createDistinct(join.right(), columns)))
                     : node;

@@ -6,6 +6,7 @@ import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.estimate.Replication;
 import io.nyala.optimizer.rule.PredicateTransfer;
 import io.nyala.optimizer.rule.PruneColumns;
 import io.nyala.optimizer.tree.ColumnRenamer;
@@ -20,6 +21,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
@@ -94,9 +96,7 @@ public final class ReduceProbeSides {
 
         Reduction(PlanNode build) {
             this.build = build;
-            this.isRecomputed = state.planCost().estimatePlan(build)
-                            <= costModel.estimateMaterialization(estimator.estimateNode(build))
-                    && PlanProperties.isDeterministic(build);
+            this.isRecomputed = Replication.isCheapToReplicate(build, state);
         }
 
         PlanNode getBuild() {
@@ -119,7 +119,9 @@ public final class ReduceProbeSides {
                                     unary.input(),
                                     inputColumn,
                                     buildKey,
-                                    unary instanceof Aggregate || unary instanceof Window));
+                                    unary instanceof Aggregate
+                                            || unary instanceof Window
+                                            || unary instanceof RankFilter));
                 case Join join -> {
                     PlanNode left = reduceJoinInput(join, join.left(), column, buildKey);
                     PlanNode right = reduceJoinInput(join, join.right(), column, buildKey);
@@ -155,10 +157,10 @@ public final class ReduceProbeSides {
             Estimate probe = estimator.estimateNode(input);
             Estimate keys = estimator.estimateNode(Plans.selectColumns(build, List.of(buildKey)));
             Estimate result = estimator.estimateNode(createSemiJoin(input, column, build, buildKey));
-            if (result.rowCount() > MAX_SELECTIVITY * probe.rowCount()
-                    || !costModel.fitsEveryNode(keys)
-                    || !costModel.prefersBroadcast(probe, keys)
-                    || costModel.estimateReductionSaving(probe, keys, result) <= 0) {
+            boolean isBeneficial = result.rowCount() <= MAX_SELECTIVITY * probe.rowCount()
+                    && costModel.prefersBroadcast(probe, keys)
+                    && costModel.estimateReductionSaving(probe, keys, result) > 0;
+            if (!state.context().acceptsRewrite(isBeneficial)) {
                 return input;
             }
             Column key = allocator.allocateColumn(buildKey.name(), buildKey.type());

@@ -150,15 +150,15 @@ public final class AggregateEagerly {
             // differ.
             if (keys.isEmpty()
                     || !keys.stream().allMatch(key -> Predicates.hasExactEquality(key.type()))
-                    || estimate.columns().estimateGroupCount(keys, estimate.rowCount())
-                            > MAX_GROUP_SHARE * estimate.rowCount()) {
+                    || !context.acceptsRewrite(estimate.columns().estimateGroupCount(keys, estimate.rowCount())
+                            <= MAX_GROUP_SHARE * estimate.rowCount())) {
                 return;
             }
             PlanNode plan = createPlan(position, keys);
             double inputCost = planCost.estimatePlan(input);
             double saving = MAX_COST_RATIO * (planCost.estimatePlan(aggregate) - inputCost)
                     - (planCost.estimatePlan(plan) - inputCost);
-            if (saving > bestSaving) {
+            if (context.acceptsRewrite(saving > bestSaving)) {
                 bestPlan = plan;
                 bestSaving = saving;
             }

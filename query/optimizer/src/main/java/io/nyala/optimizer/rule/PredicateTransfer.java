@@ -10,6 +10,7 @@ import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.TableWrite;
 import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.Unary;
@@ -35,6 +36,7 @@ public final class PredicateTransfer {
             case Project project -> Plans.getAssignments(project);
             case Aggregate aggregate -> Plans.createPassThrough(aggregate.keys());
             case Window window -> Plans.createPassThrough(window.partitionBy());
+            case RankFilter filter -> Plans.createPassThrough(filter.partitionBy());
             case Expand expand -> Plans.getCommonValues(expand);
             default -> Plans.createPassThrough(node.input().getOutputColumns());
         };

@@ -16,6 +16,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
@@ -154,6 +155,12 @@ public final class ColumnRenamer {
                         renameColumns(window.partitionBy()),
                         renameSortKeys(window.orderBy()),
                         mapList(window.calls(), this::renameWindowCall));
+            case RankFilter filter ->
+                new RankFilter(
+                        input,
+                        renameColumns(filter.partitionBy()),
+                        renameSortKeys(List.of(filter.key())).getFirst(),
+                        filter.maxRank());
             case Sort sort -> new Sort(input, renameSortKeys(sort.keys()));
             case TopN topN -> new TopN(input, renameSortKeys(topN.keys()), topN.rowCount());
             case TableWrite write ->

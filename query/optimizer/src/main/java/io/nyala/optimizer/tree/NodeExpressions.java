@@ -13,6 +13,7 @@ import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.plan.PlanNode.Sort;
@@ -132,6 +133,10 @@ public final class NodeExpressions {
                     addNullable(call.frame().end().value(), columns);
                     addNullable(call.frame().rangeKey(), columns);
                 }
+            }
+            case RankFilter filter -> {
+                columns.addAll(filter.partitionBy());
+                columns.add(filter.key().column());
             }
             case Sort sort -> columns.addAll(getSortColumns(sort.keys()));
             case TopN topN -> columns.addAll(getSortColumns(topN.keys()));

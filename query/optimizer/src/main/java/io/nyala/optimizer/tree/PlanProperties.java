@@ -15,6 +15,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TopN;
@@ -134,7 +135,7 @@ public final class PlanProperties {
 
     private static boolean dependsOnArrivalOrder(PlanNode node) {
         return switch (node) {
-            case Limit _, TopN _, Window _ -> true;
+            case Limit _, TopN _, Window _, RankFilter _ -> true;
             case Aggregate aggregate ->
                 aggregate.calls().stream().anyMatch(call -> isOrderSensitive(call) || isRoundingSensitive(call));
             default -> false;

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Compares every query of a suite with DuckDB. Small tables need no exchanges, so each query also runs with the rules
- * disabled that avoid a shuffle. -Dtpc.dataDirectory keeps the generated files between runs.
+ * Compares every query of a suite with DuckDB. Small tables need no exchanges, so each query also runs with every shuffle
+ * and every cost-based rewrite forced. -Dtpc.dataDirectory keeps the generated files between runs.
  */
 public abstract class TpcSuiteTest {
     private static final int WORKER_COUNT = 4;
@@ -50,7 +50,7 @@ public abstract class TpcSuiteTest {
         }
         LocalCluster.executeSql(
                 sessions.getLast(),
-                "SET disabled_optimizer_rules = 'replicate_scans,broadcast_joins,gather_small_inputs'");
+                "SET disabled_optimizer_rules = 'replicate_scans,broadcast_joins,gather_small_inputs,check_benefits'");
         return suite.readQueries().entrySet().stream()
                 .map(query -> dynamicTest(
                         "query " + query.getKey(), () -> compareAnswers(query.getValue(), duckDb, sessions)))

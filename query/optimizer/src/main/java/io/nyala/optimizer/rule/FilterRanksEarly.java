@@ -1,0 +1,77 @@
+package io.nyala.optimizer.rule;
+
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.PlanningState;
+import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
+import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.WindowCall;
+import java.util.Set;
+
+/** Puts a RankFilter below a window of which only the first rows per partition are kept, so that few rows are sorted. */
+public final class FilterRanksEarly {
+    private static final long MAX_RANK = 10_000;
+    private static final double MAX_SELECTIVITY = 0.5;
+    /** The results of these for a row depend only on the rows before it. */
+    private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
+
+    private FilterRanksEarly() {}
+
+    public static PlanNode rewritePlan(PlanNode root, PlanningState state) {
+        return PlanTraversal.rewriteBottomUp(
+                root,
+                node -> node instanceof Filter filter
+                        ? PlanTraversal.replaceInput(filter, rewriteWindow(filter.input(), filter.condition(), state))
+                        : node);
+    }
+
+    private static PlanNode rewriteWindow(PlanNode node, Expression condition, PlanningState state) {
+        if (node instanceof Project project) {
+            return PlanTraversal.replaceInput(project, rewriteWindow(project.input(), condition, state));
+        }
+        if (!(node instanceof Window window)
+                || window.orderBy().isEmpty()
+                || !window.calls().stream().allMatch(call -> RANKING_FUNCTIONS.contains(call.name()))) {
+            return node;
+        }
+        long maxRank = Long.MAX_VALUE;
+        for (WindowCall call :
+                Plans.filterList(window.calls(), call -> !call.name().equals("dense_rank"))) {
+            for (Expression conjunct : splitConjuncts(condition)) {
+                maxRank = Math.min(maxRank, findUpperBound(conjunct, call.output()));
+            }
+        }
+        if (maxRank < 1 || maxRank > MAX_RANK) {
+            return node;
+        }
+        PlanNode filter = new RankFilter(
+                window.input(), window.partitionBy(), window.orderBy().getFirst(), (int) maxRank);
+        CardinalityEstimator estimator = state.estimator();
+        return state.context()
+                        .acceptsRewrite(estimator.estimateNode(filter).rowCount()
+                                <= MAX_SELECTIVITY
+                                        * estimator.estimateNode(window).rowCount())
+                ? PlanTraversal.replaceInput(window, filter)
+                : node;
+    }
+
+    private static long findUpperBound(Expression conjunct, Column column) {
+        Predicates.ColumnBound bound = Predicates.findColumnBound(conjunct);
+        if (bound == null || !bound.column().equals(column) || !(bound.value() instanceof Long value)) {
+            return Long.MAX_VALUE;
+        }
+        return switch (bound.operator()) {
+            case EQUAL, LESS_OR_EQUAL, LESS -> value;
+            default -> Long.MAX_VALUE;
+        };
+    }
+}
