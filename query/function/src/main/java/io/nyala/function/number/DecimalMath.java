@@ -73,8 +73,12 @@ public final class DecimalMath {
             return raiseToInteger(base, exponent.intValue(), integralScale);
         }
         int exponentDigits = Math.clamp(exponent.precision() - exponent.scale(), 0, Decimals.MAX_RESULT_SCALE);
-        double resultExponent = approximateLogarithm(base.abs(), GUARD_DIGITS + exponentDigits)
-                        .multiply(exponent)
+        int estimateScale =
+                Math.max(0, 8 - estimateLogarithmExponent(base.abs())); // The scale follows from an 8-digit estimate.
+        BigDecimal estimate = approximateLogarithm(base.abs(), estimateScale + GUARD_DIGITS)
+                .setScale(estimateScale, RoundingMode.HALF_UP);
+        double resultExponent = estimate.multiply(exponent)
+                        .setScale(estimateScale, RoundingMode.HALF_UP)
                         .doubleValue()
                 * LOG10_E;
         int clampedExponent = (int) Math.clamp(resultExponent, -MAX_EXP_ARGUMENT, MAX_EXP_ARGUMENT * LOG10_E);

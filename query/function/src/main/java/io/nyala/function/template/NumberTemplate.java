@@ -110,8 +110,9 @@ public final class NumberTemplate {
                     number.append(character);
                     decimalCount += isPoint || decimalCount >= 0 ? 1 : 0;
                 }
-                isNegative |=
-                        keywords.contains("S") ? text.startsWith("-", index) : character == '-' && hasExplicitSign();
+                isNegative |= keywords.contains("S")
+                        ? text.startsWith("-", index)
+                        : character == '-' && (hasExplicitSign() || keywords.contains("PL"));
             } else {
                 isNegative |= (keyword.equals("MI") || keyword.equals("SG")) && text.charAt(index) == '-';
                 index += consumesCharacter(keyword, text.charAt(index)) ? 1 : 0;
@@ -130,7 +131,9 @@ public final class NumberTemplate {
         return switch (keyword) {
             case "" -> true;
             case "," -> character == ',';
-            case "MI", "PL", "SG" -> !NumberText.isDigit(character) && character != '.' && character != ',';
+            case "MI" -> "0123456789.,+".indexOf(character) < 0;
+            case "PL" -> "0123456789.,-".indexOf(character) < 0;
+            case "SG" -> "0123456789.,".indexOf(character) < 0;
             case "L", "TH" -> "0123456789.,+-".indexOf(character) < 0;
             default -> false;
         };

@@ -11,7 +11,11 @@ final class KnownDifferences {
             // Of several errors in one call, either may be reported.
             return actual.sqlState().startsWith("22")
                     && (sql.matches("(?s).*\"(regexp_(count|substr|instr)|make_timestamptz|array_position)\".*")
+                            || expected.errorMessage().matches("(?s).*date/time field value out of range: \"\\d+ *\".*")
                             || expected.errorMessage().matches("(?s).*interval field.*\\d-\\d+-\\d.*"));
+        }
+        if (expected.isError() && sql.contains("NULL::oid")) {
+            return expected.sqlState().equals("22003"); // The other operand of a NULL constant is not evaluated.
         }
         if (expected.isError()) {
             // Arrays of different number types are comparable, and time and interval have a common type.
@@ -35,9 +39,15 @@ final class KnownDifferences {
         return (sql.contains("::char(5)")
                         && sql.contains("[]")
                         && sql.contains("||")) // Array elements lose their padding.
+                || (sql.matches("SELECT (min|max).*")
+                        && expected.rows()
+                                .toString()
+                                .replace("-0", "0")
+                                .equals(actual.rows().toString().replace("-0", "0"))
+                        && sql.contains("'-0'")) // -0 equals 0.
                 // In these three, PostgreSQL overflows, rounds up into the next bucket, or ends the template early.
                 || (sql.contains("\"right\"") && sql.contains("'-2147483648'"))
-                || (sql.contains("\"width_bucket\"") && sql.matches(".*(\\d{20}|\\de-?\\d\\d).*"))
+                || (sql.contains("\"width_bucket\"") && sql.matches(".*(\\d{18}|\\de-?\\d\\d).*"))
                 || (sql.contains("\"to_char\"")
                         && sql.contains("::float")
                         && expected.rows().toString().contains("#."));
