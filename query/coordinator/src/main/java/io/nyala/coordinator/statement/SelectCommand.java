@@ -12,8 +12,14 @@ import io.nyala.coordinator.session.Scope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.setting.Setting;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.Vector;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -39,6 +45,13 @@ final class SelectCommand implements Explainable {
 
     @Override
     public CommandResult execute(StatementContext context) {
+        if (getPlan(context).query().plan().getRootFragment().root()
+                        instanceof
+                        PlanNode.Project(PlanNode.Values input, List<Expression.Column> _, List<Expression> expressions)
+                && input.rows().equals(List.of(List.of()))
+                && expressions.stream().allMatch(Literal.class::isInstance)) {
+            return returnLiterals(context, expressions);
+        }
         QueryResult result = context.runPlan(getPlan(context), context.getRunOptions(true, false));
         return new CommandResult("SELECT", true, new RowSource(result.rows().readBatches(), result::close));
     }
@@ -53,6 +66,17 @@ final class SelectCommand implements Explainable {
         try (QueryResult result = context.runPlan(getPlan(context), context.getRunOptions(true, true))) {
             return result.profile();
         }
+    }
+
+    /** A plan that folded to constants needs no executor, and so does not queue behind other queries. */
+    private static CommandResult returnLiterals(StatementContext context, List<Expression> literals) {
+        context.getTrackedQuery()
+                .updateInfo(info -> info.setAttemptCount(1).setNodeCount(1).setResultRowCount(1));
+        Vector[] columns = literals.stream()
+                .map(literal -> ConstantVector.of(literal.type(), ((Literal) literal).value(), 1)
+                        .value())
+                .toArray(Vector[]::new);
+        return new CommandResult("SELECT", true, RowSource.ofBatches(List.of(new Batch(columns, 1))));
     }
 
     private Planned getPlanned(StatementContext context) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -268,10 +269,16 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
                 Arrays.stream(SystemSchema.values()).map(SystemSchema::toSchema), snapshot.getSchemas().stream());
     }
 
-    Stream<CatalogRelation> streamRelations() {
+    /** Returns the relations that restrictions allows, given the names of the columns that hold their OID and name. An empty name stands for a column that the table lacks. */
+    Stream<CatalogRelation> streamRelations(ScanRestrictions restrictions, String oidColumn, String nameColumn) {
+        Predicate<Object> oidTest = restrictions.getTest(oidColumn);
+        Predicate<Object> nameTest = restrictions.getTest(nameColumn);
         return Stream.concat(
-                SystemTables.getRelations().stream(),
-                snapshot.getRelations().stream().map(relation -> CatalogRelation.of(snapshot, relation)));
+                SystemTables.getRelations().stream()
+                        .filter(relation -> oidTest.test((long) relation.oid()) && nameTest.test(relation.name())),
+                snapshot.getRelations().stream()
+                        .filter(relation -> oidTest.test((long) relation.getId()) && nameTest.test(relation.getName()))
+                        .map(relation -> CatalogRelation.of(snapshot, relation)));
     }
 
     Optional<CatalogRelation> findAnyRelation(long oid) {

@@ -150,8 +150,8 @@ final class ClusterTables {
         MetadataSnapshot snapshot = catalog.getSnapshot();
         int roleId = catalog.getRole().id();
         return snapshot.getTables()
-                .filter(table -> restrictions.allowsValue("table_name", table.getName())
-                        && restrictions.allowsValue("schema_name", snapshot.getSchemaName(table)))
+                .filter(table -> restrictions.getTest("table_name").test(table.getName())
+                        && restrictions.getTest("schema_name").test(snapshot.getSchemaName(table)))
                 .filter(table -> snapshot.hasPrivilege(roleId, table.getId(), Privilege.SELECT)
                         && snapshot.hasPrivilege(roleId, table.getSchemaId(), Privilege.USAGE));
     }

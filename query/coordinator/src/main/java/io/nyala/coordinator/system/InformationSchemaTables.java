@@ -195,10 +195,10 @@ final class InformationSchemaTables {
     }
 
     private static Stream<CatalogRelation> streamRelations(CatalogView catalog, ScanRestrictions restrictions) {
-        return catalog.streamRelations()
-                .filter(relation -> restrictions.allowsValue("table_name", relation.name())
-                        && restrictions.allowsValue(
-                                "table_schema", relation.schema().name()))
+        return catalog.streamRelations(restrictions, "", "table_name")
+                .filter(relation -> restrictions
+                        .getTest("table_schema")
+                        .test(relation.schema().name()))
                 .filter(catalog::isListed);
     }
 

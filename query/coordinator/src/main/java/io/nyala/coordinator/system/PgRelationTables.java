@@ -54,9 +54,7 @@ final class PgRelationTables {
         return SystemTable.ofRelations(
                         "pg_class",
                         1,
-                        (catalog, restrictions) -> catalog.streamRelations()
-                                .filter(relation -> restrictions.allowsOid("oid", relation.oid())
-                                        && restrictions.allowsValue("relname", relation.name())))
+                        (catalog, restrictions) -> catalog.streamRelations(restrictions, "oid", "relname"))
                 .addColumns("oid oid", CatalogRelation::oid)
                 .addColumns("relname name", CatalogRelation::name)
                 .addColumns("relnamespace oid", relation -> relation.schema().id())
@@ -93,8 +91,7 @@ final class PgRelationTables {
         return SystemTable.ofRelations(
                         "pg_attribute",
                         15,
-                        (catalog, restrictions) -> catalog.streamRelations()
-                                .filter(relation -> restrictions.allowsOid("attrelid", relation.oid()))
+                        (catalog, restrictions) -> catalog.streamRelations(restrictions, "attrelid", "")
                                 .flatMap(CatalogRelation::streamAttributes))
                 .addColumns("attrelid oid", attribute -> attribute.relation().oid())
                 .addColumns("attname name", attribute -> attribute.column().name())
@@ -208,7 +205,10 @@ final class PgRelationTables {
     private static SystemTable<CatalogRelation> defineRelationList(
             String tableName, String nameColumn, Predicate<CatalogRelation> isListed) {
         return SystemTable.ofRelations(
-                        tableName, 1, (catalog, _) -> catalog.streamRelations().filter(isListed))
+                        tableName,
+                        1,
+                        (catalog, restrictions) -> catalog.streamRelations(restrictions, "relid", nameColumn)
+                                .filter(isListed))
                 .addColumns("schemaname name", relation -> relation.schema().name())
                 .addColumns(nameColumn + " name", CatalogRelation::name);
     }

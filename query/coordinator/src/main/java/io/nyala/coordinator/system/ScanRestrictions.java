@@ -2,54 +2,89 @@ package io.nyala.coordinator.system;
 
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
+import io.nyala.vector.Values;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** The values to which a scan's filter restricts columns by = or IN. A table may use them to skip rows early. */
+/**
+ * Cheap tests that a scan's filter implies for single columns. A table uses them to skip a relation before it computes
+ * that relation's rows, which takes the place of PostgreSQL's catalog indexes.
+ */
 final class ScanRestrictions {
-    private final Map<String, Set<Object>> valuesByColumnName = new HashMap<>();
+    private static final Pattern LIKE_PREFIX = Pattern.compile("([^%_\\\\]*+).*", Pattern.DOTALL);
+    /** The form into which psql turns a name without wildcards. */
+    private static final Pattern EXACT_REGEX = Pattern.compile("\\^\\((\\w+)\\)\\$");
+
+    private final PlanNode.VirtualScan scan;
+    private final Map<String, Predicate<Object>> testsByColumnName = new HashMap<>();
 
     ScanRestrictions(PlanNode.VirtualScan scan) {
+        this.scan = scan;
         for (Expression conjunct : Expressions.splitConjuncts(scan.filterHint())) {
             switch (conjunct) {
-                case Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
-                when operator == ComparisonOperator.EQUAL -> {
-                    addRestriction(scan, left, List.of(right));
-                    addRestriction(scan, right, List.of(left));
+                case Expression.Comparison comparison -> {
+                    addComparison(comparison.left(), comparison.operator(), comparison.right());
+                    addComparison(comparison.right(), comparison.operator().swapOperands(), comparison.left());
                 }
-                case Expression.InList inList -> addRestriction(scan, inList.operand(), inList.candidates());
+                case Expression.InList inList
+                when inList.candidates().stream().allMatch(Literal.class::isInstance) -> {
+                    Set<Object> values = new HashSet<>();
+                    inList.candidates().forEach(candidate -> values.add(((Literal) candidate).value()));
+                    addTest(inList.operand(), values::contains);
+                }
+                case Expression.Call call
+                when call.arguments().size() > 1
+                        && call.arguments().get(1) instanceof Literal(String pattern, DataType _) ->
+                    addPattern(call, pattern);
                 default -> {}
             }
         }
     }
 
-    /** Returns false only if no row with this value in a column of type name or text passes the filter. */
-    boolean allowsValue(String columnName, String value) {
-        return !valuesByColumnName.containsKey(columnName)
-                || valuesByColumnName.get(columnName).contains(value);
+    /** Returns a test that is false only for boxed values of the column that no result row has. */
+    Predicate<Object> getTest(String columnName) {
+        return testsByColumnName.getOrDefault(columnName, _ -> true);
     }
 
-    boolean allowsOid(String columnName, long value) {
-        return !valuesByColumnName.containsKey(columnName)
-                || valuesByColumnName.get(columnName).contains(value);
+    private void addComparison(Expression operand, ComparisonOperator operator, Expression bound) {
+        if (bound instanceof Literal(Object limit, DataType _)) {
+            switch (operator) {
+                case EQUAL -> addTest(operand, value -> value.equals(limit));
+                case GREATER_OR_EQUAL -> addTest(operand, value -> Values.compareValues(value, limit) >= 0);
+                case LESS_OR_EQUAL -> addTest(operand, value -> Values.compareValues(value, limit) <= 0);
+                default -> {}
+            }
+        }
     }
 
-    private void addRestriction(PlanNode.VirtualScan scan, Expression operand, List<Expression> candidates) {
+    private void addPattern(Expression.Call call, String pattern) {
+        boolean isRegex = call.name().equals("regexp_like")
+                && call.arguments().getLast() instanceof Literal(String flags, DataType _)
+                && flags.isEmpty();
+        Matcher matcher = (isRegex ? EXACT_REGEX : LIKE_PREFIX).matcher(pattern);
+        if ((isRegex || call.name().equals("~~")) && matcher.matches()) {
+            String prefix = matcher.group(1);
+            addTest(call.arguments().getFirst(), value -> ((String) value).startsWith(prefix));
+        }
+    }
+
+    private void addTest(Expression operand, Predicate<Object> test) {
         Expression column = operand instanceof Expression.Cast cast && keepsValue(cast) ? cast.operand() : operand;
         int outputIndex =
                 column instanceof Expression.Column output ? scan.outputs().indexOf(output) : -1;
-        if (outputIndex >= 0 && candidates.stream().allMatch(Expression.Literal.class::isInstance)) {
-            Set<Object> values = new HashSet<>();
-            candidates.forEach(candidate -> values.add(((Expression.Literal) candidate).value()));
-            valuesByColumnName.put(
-                    scan.table().getColumnNames().get(scan.columnIndexes().get(outputIndex)), values);
+        if (outputIndex >= 0) {
+            testsByColumnName.merge(
+                    scan.table().getColumnNames().get(scan.columnIndexes().get(outputIndex)), test, Predicate::and);
         }
     }
 

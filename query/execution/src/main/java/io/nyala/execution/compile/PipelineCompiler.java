@@ -5,7 +5,6 @@ import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.exchange.ExchangeInput;
 import io.nyala.execution.exchange.ExchangeOutput;
 import io.nyala.execution.exchange.LocalExchange;
-import io.nyala.execution.operator.VirtualTableSource;
 import io.nyala.execution.pipeline.DeferredSourceFactory;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.NodeStatistics;
@@ -71,8 +70,7 @@ public final class PipelineCompiler {
             case PlanNode.Values node -> SourceCompiler.compileValues(this, node);
             case PlanNode.RemoteSource node -> SourceCompiler.compileRemoteSource(this, node);
             case PlanNode.SharedScan node -> SourceCompiler.compileSharedScan(this, node);
-            case PlanNode.VirtualScan node ->
-                openStream(new VirtualTableSource(node), createContext(node), node.outputs());
+            case PlanNode.VirtualScan node -> SourceCompiler.compileVirtualScan(this, node, demand);
             case PlanNode.Filter node -> StreamingCompiler.compileFilter(this, node, demand);
             case PlanNode.Project node -> StreamingCompiler.compileProject(this, node, demand);
             case PlanNode.Unnest node -> StreamingCompiler.compileUnnest(this, node, demand);

@@ -6,14 +6,17 @@ import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.filter.RuntimeFilter;
 import io.nyala.execution.operator.SelectOperator;
+import io.nyala.execution.operator.VirtualTableSource;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.ConstantFolder;
+import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
 import io.nyala.vector.Vector;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Compiles the plan nodes without inputs. */
@@ -32,7 +36,44 @@ final class SourceCompiler {
         FragmentEnvironment environment = compiler.environment;
         NodeContext context = compiler.createContext(node);
         List<ScanSplit> splits = environment.assignment().splits().getOrDefault(node.scanId(), List.of());
-        List<Demand.PendingFilter> pendingFilters = demand.translateFilters(node.outputs(), node.outputs());
+        return openFilteredStream(
+                compiler,
+                context,
+                node.outputs(),
+                demand,
+                filters -> environment.tableAccess().createScan(node, splits, filters, context));
+    }
+
+    /** The bounds of runtime filters extend the filter hint, so that a join with pg_class reads few catalog rows. */
+    static RowStream compileVirtualScan(PipelineCompiler compiler, PlanNode.VirtualScan node, Demand demand) {
+        return openFilteredStream(compiler, compiler.createContext(node), node.outputs(), demand, filters -> {
+            List<Expression> hints = new ArrayList<>(Expressions.splitConjuncts(node.filterHint()));
+            for (ColumnFilter filter : filters) {
+                Expression.Column column = filter.column();
+                if (filter.filter().getMinimum() != null && filter.filter().getMaximum() != null) {
+                    hints.add(new Expression.Comparison(
+                            ComparisonOperator.GREATER_OR_EQUAL,
+                            column,
+                            new Literal(filter.filter().getMinimum(), column.type())));
+                    hints.add(new Expression.Comparison(
+                            ComparisonOperator.LESS_OR_EQUAL,
+                            column,
+                            new Literal(filter.filter().getMaximum(), column.type())));
+                }
+            }
+            return new VirtualTableSource(new PlanNode.VirtualScan(
+                    node.table(), node.outputs(), node.columnIndexes(), Expressions.combineConjuncts(hints)));
+        });
+    }
+
+    /** Creates the source once the runtime filters on outputs are complete. */
+    private static RowStream openFilteredStream(
+            PipelineCompiler compiler,
+            NodeContext context,
+            List<Expression.Column> outputs,
+            Demand demand,
+            Function<List<ColumnFilter>, SourceFactory> sourceCreator) {
+        List<Demand.PendingFilter> pendingFilters = demand.translateFilters(outputs, outputs);
         CompletableFuture<?>[] filterFutures = new CompletableFuture<?>[pendingFilters.size()];
         for (int index = 0; index < filterFutures.length; index++) {
             filterFutures[index] = pendingFilters.get(index).filter().subscribe();
@@ -46,9 +87,9 @@ final class SourceCompiler {
                     filters.add(new ColumnFilter(pending.column(), filter));
                 }
             }
-            return environment.tableAccess().createScan(node, splits, filters, context);
+            return sourceCreator.apply(filters);
         };
-        return compiler.openStreamAfter(CompletableFuture.allOf(filterFutures), source, context, node.outputs());
+        return compiler.openStreamAfter(CompletableFuture.allOf(filterFutures), source, context, outputs);
     }
 
     static RowStream compileValues(PipelineCompiler compiler, PlanNode.Values node) {

@@ -35,6 +35,14 @@ public final class CommonTypes {
     public static @Nullable DataType findComparisonType(Expression left, Expression right) {
         TypeKind leftKind = left.type().kind();
         TypeKind rightKind = right.type().kind();
+        if (leftKind != rightKind
+                && TypeCategory.of(leftKind) == TypeCategory.STRING
+                && TypeCategory.of(rightKind) == TypeCategory.STRING) {
+            Set<TypeKind> kinds = EnumSet.of(leftKind, rightKind);
+            return kinds.equals(EnumSet.of(TypeKind.CHAR, TypeKind.VARCHAR))
+                    ? DataType.of(TypeKind.CHAR)
+                    : DataType.TEXT;
+        }
         DataType type = findCommonType(List.of(left, right));
         if (type == null || type.kind() == TypeKind.JSON) {
             return null;
@@ -46,12 +54,7 @@ public final class CommonTypes {
         if (leftKind == rightKind || hasUnknown) {
             return type;
         }
-        if (TypeCategory.of(type.kind()) == TypeCategory.STRING) {
-            Set<TypeKind> kinds = EnumSet.of(leftKind, rightKind);
-            return kinds.equals(EnumSet.of(TypeKind.CHAR, TypeKind.VARCHAR))
-                    ? DataType.of(TypeKind.CHAR)
-                    : DataType.TEXT;
-        }
+
         return type.kind() == TypeKind.REAL ? DataType.DOUBLE : type;
     }
 

@@ -225,6 +225,20 @@ class JdbcTest extends ClientTestBase {
     }
 
     @Test
+    void catalogFiltersSkipOnlyRelationsThatCannotMatch() throws SQLException {
+        execute("CREATE TABLE a_b (x int)", "CREATE TABLE axb (y int)", "CREATE TABLE \"A\" (z int)");
+        String select =
+                "SELECT attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relnamespace = current_schema::text::regnamespace AND ";
+
+        assertThat(query(select + "relname LIKE 'a_b'")).containsExactlyInAnyOrder("x", "y");
+        assertThat(query(select + "relname ~ '^(axb)$'")).containsExactly("y");
+        assertThat(query(select + "relname ~* '^(a)$'")).containsExactly("z");
+        assertThat(query(select + "relname IN ('A', 'axb') AND relname >= 'a'")).containsExactly("y");
+        assertThat(query(select + "relkind = ANY (ARRAY['r'::varchar]) AND c.oid = 'a_b'::regclass"))
+                .containsExactly("x");
+    }
+
+    @Test
     void resultMetadataNamesTheSourceColumn() throws SQLException {
         execute("CREATE TABLE t (dropped int, weight numeric(12,2) NOT NULL)", "ALTER TABLE t DROP COLUMN dropped");
         try (Statement statement = connection.createStatement()) {
