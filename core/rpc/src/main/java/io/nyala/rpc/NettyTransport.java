@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.nyala.rpc.ConnectionClosedException.Reason;
 import java.net.ConnectException;
@@ -16,6 +17,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,15 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     private final ConnectionPool pool = new ConnectionPool(this::openConnection);
     private final @Nullable SslContext serverTls;
     private final @Nullable SslContext clientTls;
+    /** Runs the public-key operations of TLS handshakes, 250 of which would hold the control loop for seconds. */
+    private final ThreadPoolExecutor tlsExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("tls-handshake").factory());
+
     private volatile NodeIdentity identity;
     private volatile NodeAddress localAddress;
     private volatile boolean closed;
@@ -136,7 +148,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
             @Override
             protected void initChannel(Channel channel) {
                 if (serverTls != null) {
-                    channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
+                    channel.pipeline().addLast(configureTls(serverTls.newHandler(channel.alloc(), tlsExecutor)));
                 }
                 new AcceptorHandshake(config.secret(), NettyTransport.this).install(channel);
             }
@@ -144,6 +156,12 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
         Channel serverChannel = EventLoops.bindServer(bootstrap, config.bindHost(), config.port());
         localAddress =
                 new NodeAddress(config.advertisedHost(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
+    }
+
+    /** The silence timeout bounds the whole handshake. */
+    private static SslHandler configureTls(SslHandler handler) {
+        handler.setHandshakeTimeoutMillis(0);
+        return handler;
     }
 
     private void closeConnections(String reason) {
@@ -187,8 +205,8 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
                     protected void initChannel(Channel channel) {
                         if (clientTls != null) {
                             channel.pipeline()
-                                    .addLast(clientTls.newHandler(
-                                            channel.alloc(), target.address().host(), address.getPort()));
+                                    .addLast(configureTls(clientTls.newHandler(
+                                            channel.alloc(), target.address().host(), address.getPort(), tlsExecutor)));
                         }
                         new InitiatorHandshake(config.secret(), identity, target, connection, pool).install(channel);
                     }

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /** Decides when a watched connection is pinged and when it is given up. Confined to the connection's event loop. */
 public final class SilenceTimer {
     private static final int PINGS_PER_TIMEOUT = 7;
-    private static final int TICKS_PER_TIMEOUT = 28;
+    private static final int TICKS_PER_TIMEOUT = 14;
 
     /** What the connection does after a tick. */
     public enum Action {

@@ -46,6 +46,12 @@ public final class LocalSession implements AutoCloseable {
         return rows;
     }
 
+    /** Runs one statement, and discards its rows. */
+    public void executeStatement(String sql) {
+        session.openScript(sql).forEach(portal -> portal.execute(Long.MAX_VALUE, _ -> {}));
+        session.commitImplicitTransaction();
+    }
+
     @Override
     public void close() {
         session.close();

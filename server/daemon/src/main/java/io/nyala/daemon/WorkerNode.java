@@ -6,6 +6,7 @@ import io.nyala.coordinator.Coordinator;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.NodeStatus;
+import io.nyala.daemon.warmup.WarmUp;
 import io.nyala.daemon.web.ClusterOverview;
 import io.nyala.daemon.web.WebBackend;
 import io.nyala.execution.ExecutionConfig;
@@ -94,6 +95,13 @@ final class WorkerNode implements Node {
         handleSnapshot(metadata.getSnapshot());
         if (context.removal.isDone()) {
             return;
+        }
+        Settings settings = context.settings;
+        if (settings.getValue(Setting.WARM_UP_ROUNDS) > 0) {
+            WarmUp.runRounds(
+                    settings.getValue(Setting.DATA_DIRECTORY).resolve("warm-up"),
+                    settings.getValue(Setting.WARM_UP_ROUNDS),
+                    settings.getValue(Setting.WARM_UP_TIMEOUT));
         }
         membership.joinCluster();
         while (!metadataLoaded.await(WAIT_NOTICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {

@@ -14,6 +14,7 @@ import io.nyala.daemon.Daemon;
 import io.nyala.daemon.DaemonMain;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.warmup.WarmUp;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -99,6 +100,9 @@ public final class TrainingRun {
                 Statement statement = connection.createStatement()) {
             DemoCommand.runSamples(connection, new PrintWriter(Writer.nullWriter()));
             for (int round = 0; round < ROUND_COUNT; round++) {
+                for (String sql : WarmUp.readStatements()) {
+                    statement.execute(sql);
+                }
                 for (SampleScript step : SampleScript.readSteps(TrainingRun.class, "training.sql")) {
                     statement.execute(step.sql());
                 }

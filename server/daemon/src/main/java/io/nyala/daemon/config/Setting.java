@@ -224,6 +224,20 @@ public record Setting<T>(
             "5min",
             EnumSet.of(WORKER),
             "How long a partition must stay unchanged before its small files are merged.");
+    public static final Setting<Integer> WARM_UP_ROUNDS = define(
+            "warm-up-rounds",
+            "COUNT",
+            ValueParsers.createIntegerParser(0, 10_000),
+            "1",
+            EnumSet.of(WORKER),
+            "How often a starting worker runs 15 sample statements on private tables before it joins the cluster.");
+    public static final Setting<Duration> WARM_UP_TIMEOUT = define(
+            "warm-up-timeout",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "5s",
+            EnumSet.of(WORKER),
+            "The time after which the warm-up starts no further statement.");
     public static final Setting<Duration> DRAIN_TIMEOUT = define(
             "drain-timeout",
             "DURATION",

@@ -70,6 +70,7 @@ public final class LocalCluster implements AutoCloseable {
         Map<String, String> allSettings = new TreeMap<>(settings);
         allSettings.put(
                 Setting.PARENT_PID.key(), Long.toString(ProcessHandle.current().pid()));
+        allSettings.putIfAbsent(Setting.WARM_UP_ROUNDS.key(), "0");
         int basePort = Ports.findRandomRange(workerCount + 1 + catalogReplicaCount);
         return new LocalCluster(
                 root, new ClusterOptions(workerCount, catalogReplicaCount, basePort, heapBytes, allSettings));

@@ -1,0 +1,124 @@
+package io.nyala.daemon.warmup;
+
+import io.nyala.common.NyalaException;
+import io.nyala.coordinator.Coordinator;
+import io.nyala.daemon.LocalSession;
+import io.nyala.execution.ExecutionConfig;
+import io.nyala.execution.ExecutionEngine;
+import io.nyala.execution.scan.FileTableAccess;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.NodeIdentity;
+import io.nyala.rpc.TransportConfig;
+import io.nyala.storage.LocalFileStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs common statements on two private workers inside this process, with small tables of their own, so that the first
+ * real queries do not pay for class initialisation and call site linkage. It needs no other node, and leaves nothing in
+ * the cluster's metadata, history or metrics. See journal/cold-start.md.
+ */
+public final class WarmUp implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final ExecutionConfig EXECUTION_CONFIG = new ExecutionConfig(2, 32 << 20, 32 << 20);
+
+    private final Path directory;
+    private final List<NettyTransport> transports = new ArrayList<>();
+    private final List<ExecutionEngine> engines = new ArrayList<>();
+    private final List<LocalSession> sessions = new ArrayList<>();
+
+    WarmUp(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Returns the statements of one round, which leaves no table behind. */
+    public static List<String> readStatements() throws IOException {
+        try (InputStream input = Objects.requireNonNull(WarmUp.class.getResourceAsStream("warm-up.sql"))) {
+            return List.of(new String(input.readAllBytes(), StandardCharsets.UTF_8).split(";\n", 0));
+        }
+    }
+
+    /** Uses and then deletes directory. A failure, such as a full disk, is logged: a cold worker is still a worker. */
+    public static void runRounds(Path directory, int roundCount, Duration timeout) {
+        long startNanos = System.nanoTime();
+        try (WarmUp warmUp = new WarmUp(directory)) {
+            int statementCount =
+                    warmUp.runStatements(roundCount, () -> System.nanoTime() - startNanos > timeout.toNanos());
+            LOG.info(
+                    "Warmed up with {} statements in {} ms",
+                    statementCount,
+                    (System.nanoTime() - startNanos) / 1_000_000);
+        } catch (IOException | NyalaException e) {
+            LOG.warn("The warm-up failed, so the first queries will be slower", e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        sessions.forEach(LocalSession::close);
+        engines.forEach(ExecutionEngine::close);
+        transports.forEach(NettyTransport::close);
+        deleteDirectory();
+    }
+
+    /** The workers take turns as coordinator, so that each has files which the other must read through it. */
+    int runStatements(int roundCount, BooleanSupplier isTimedOut) throws IOException {
+        deleteDirectory();
+        startWorkers();
+        List<String> statements = readStatements();
+        int index = 0;
+        while (index < roundCount * statements.size() && !isTimedOut.getAsBoolean()) {
+            sessions.get(index % sessions.size()).executeStatement(statements.get(index % statements.size()));
+            index++;
+        }
+        return index;
+    }
+
+    private void startWorkers() throws IOException {
+        List<WorkerInfo> workers = new ArrayList<>();
+        for (String name : List.of("warm-up-1", "warm-up-2")) {
+            transports.add(NettyTransport.start(TransportConfig.forLoopback(name)));
+            NodeIdentity identity = transports.getLast().getLocalIdentity();
+            workers.add(WorkerInfo.createAlive(
+                    name, identity.incarnation(), transports.getLast().getLocalAddress(), name));
+        }
+        MemoryMetadataService metadata = new MemoryMetadataService();
+        for (int index = 0; index < workers.size(); index++) {
+            WorkerInfo worker = workers.get(index);
+            LocalFileStore store = new LocalFileStore(directory.resolve("files"), worker.name());
+            engines.add(new ExecutionEngine(EXECUTION_CONFIG, new FileTableAccess(store)));
+            Coordinator coordinator = new Coordinator(
+                    transports.get(index),
+                    new FixedMembership(new MembershipView(workers), worker),
+                    metadata,
+                    store,
+                    engines.getLast(),
+                    EXECUTION_CONFIG,
+                    directory.resolve(worker.name()));
+            sessions.add(new LocalSession(coordinator, "admin"));
+        }
+    }
+
+    private void deleteDirectory() throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.toList().reversed()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+}

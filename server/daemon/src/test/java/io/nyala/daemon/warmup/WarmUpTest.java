@@ -1,0 +1,20 @@
+package io.nyala.daemon.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WarmUpTest {
+    @Test
+    void runsEveryStatementAndLeavesNoFile(@TempDir Path root) throws IOException {
+        Path directory = root.resolve("warm-up");
+        try (WarmUp warmUp = new WarmUp(directory)) {
+            assertThat(warmUp.runStatements(2, () -> false))
+                    .isEqualTo(2 * WarmUp.readStatements().size());
+        }
+        assertThat(directory).doesNotExist();
+    }
+}
