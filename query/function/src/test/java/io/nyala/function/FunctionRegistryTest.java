@@ -59,6 +59,12 @@ class FunctionRegistryTest {
     }
 
     @Test
+    void nullIfOfVarcharIsText() {
+        Column code = new Column(0, "code", DataType.ofLength(TypeKind.VARCHAR, 6));
+        assertThat(buildCall("nullif", code, createString("a")).type()).isEqualTo(DataType.TEXT);
+    }
+
+    @Test
     void objectNamesRequireTheCoordinator() {
         Expression table = TypeCoercion.buildExplicitCast(createString("shipments"), DataType.of(TypeKind.REGCLASS));
         assertThat(FunctionRegistry.requiresCoordinator(table)).isTrue();

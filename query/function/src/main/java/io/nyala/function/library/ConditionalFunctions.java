@@ -91,6 +91,9 @@ final class ConditionalFunctions {
                 ? value
                 : Coercions.coerceToKind(
                         value, CommonTypes.removeModifiers(equality.left().type()), CoercionContext.IMPLICIT);
+        if (result.type().kind() == TypeKind.VARCHAR) { // varchar has no operators of its own.
+            result = Coercions.coerceExpression(result, DataType.TEXT, CoercionContext.IMPLICIT);
+        }
         return new Case(List.of(equality), List.of(new Literal(null, result.type())), result, result.type());
     }
 
