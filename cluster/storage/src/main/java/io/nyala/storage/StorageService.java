@@ -1,5 +1,6 @@
 package io.nyala.storage;
 
+import io.nyala.storage.maintenance.Maintenance;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
@@ -42,12 +43,14 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final ReplicaServer server;
     private final FileReplicator replicator;
     private final RemoteFileCache cache;
+ private final Maintenance maintenance;
 
     private StorageService(StorageConfig config, Peers peers) throws IOException {
         this.peers = peers;
         directory = new ReplicaDirectory(config.dataDirectory());
         server = new ReplicaServer(config, peers, directory, blockingExecutor);
         replicator = new FileReplicator(peers, directory, server);
+ maintenance = new Maintenance(config, peers, directory, server, blockingExecutor);
         cache = new RemoteFileCache(
                 new FileDownloader(peers, directory),
                 opener,
@@ -61,7 +64,8 @@ public final class StorageService implements FileStore, AutoCloseable {
             StorageConfig config, RpcTransport transport, MembershipService membership, MetadataService metadata)
             throws IOException {
         StorageService service = new StorageService(config, new Peers(transport, membership, metadata));
-        service.server.registerHandlers(_ -> {});
+        service.server.registerHandlers(service.maintenance::reportReplica);
+ service.maintenance.start(service);
         new ImportServer(config.importDirectory(), service.peers, service.directory, service.fileExecutor)
                 .registerHandlers(service.blockingExecutor);
         return service;
@@ -75,7 +79,8 @@ public final class StorageService implements FileStore, AutoCloseable {
     @Override
     public OpenFile openLocalFile(DataFile file) {
         return opener.openFile(getLocalPath(file.fileId()), FileIdentity.of(file), error -> {
-            return new ReplicaFailureException(peers.getLocalName(), file.fileId(), error);
+            maintenance.reportReplica(file.fileId());
+ return new ReplicaFailureException(peers.getLocalName(), file.fileId(), error);
         });
     }
 
@@ -119,8 +124,10 @@ public final class StorageService implements FileStore, AutoCloseable {
         return fileExecutor;
     }
 
-    @Override
-    public void close() {
+    public StorageStatistics getStatistics() { return maintenance.getStatistics(); }
+
+@Override
+ public void close() {
         blockingExecutor.shutdownNow();
         fileExecutor.shutdownNow();
     }

@@ -53,7 +53,8 @@ final class WorkerNode implements Node {
     private final WorkerMetadataService metadata;
     private final ExecutionEngine engine;
     private final Coordinator coordinator;
-    private final QueryMetrics queryMetrics = new QueryMetrics();
+    private final StorageService storage;
+ private final QueryMetrics queryMetrics = new QueryMetrics();
     private final CountDownLatch metadataLoaded = new CountDownLatch(1);
     private volatile Instant metadataAppliedAt = Instant.EPOCH;
     private volatile @Nullable PgServer sqlServer;
@@ -71,7 +72,7 @@ final class WorkerNode implements Node {
                 new MetadataConfig(dataDirectory.resolve("metadata"), settings.getValue(Setting.CATALOG_ADDRESSES)),
                 transport,
                 membership));
-        StorageService storage = context.addResource(
+        storage = context.addResource(
                 StorageService.start(createStorageConfig(settings, dataDirectory), transport, membership, metadata));
         ExecutionConfig executionConfig = createExecutionConfig(settings);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
@@ -192,6 +193,7 @@ final class WorkerNode implements Node {
         metrics.addGauge(
                 "nyala_query_memory_limit_bytes", "The setting query-memory", (double) engine.getMemoryLimitBytes());
         queryMetrics.addTo(metrics);
+ StorageMetrics.addTo(metrics, storage.getStatistics());
     }
 
     /** Ends client sessions as they become idle, and then waits for the fragments of other coordinators. */
@@ -235,7 +237,7 @@ final class WorkerNode implements Node {
                 defaults.dataDirectory(),
                 defaults.importDirectory(),
                 settings.getValue(Setting.FILE_CACHE_SIZE),
-                defaults.reservedBytes(),
+                settings.getValue(Setting.DISK_RESERVE),
                 settings.getValue(Setting.REPAIR_DELAY),
                 settings.getValue(Setting.REPAIR_RATE),
                 defaults.scrubBytesPerSecond(),

@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import java.util.function.LongConsumer;
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,9 +19,11 @@ public final class ChecksumFiles {
 
     private ChecksumFiles() {}
 
-    public static BlockChecksums computeChecksums(Path dataPath) throws IOException {
+    public static BlockChecksums computeChecksums(Path dataPath) throws IOException { return computeChecksums(dataPath, _ -> {}); }
+
+static BlockChecksums computeChecksums(Path dataPath, LongConsumer readListener) throws IOException {
         try (ChannelInput input = new ChannelInput(dataPath)) {
-            return BlockChecksums.computeChecksums(input);
+            return BlockChecksums.computeChecksums(input, readListener);
         }
     }
 

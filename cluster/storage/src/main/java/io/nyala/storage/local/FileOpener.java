@@ -81,7 +81,7 @@ public final class FileOpener {
         if (saved != null) {
             return saved;
         }
-        BlockChecksums computed = BlockChecksums.computeChecksums(channel);
+        BlockChecksums computed = BlockChecksums.computeChecksums(channel, _ -> {});
         if (!computed.matchesFile(file)) {
             throw new IOException("its content does not match its checksum");
         }

@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import java.util.function.LongConsumer;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -97,11 +98,11 @@ public final class ReplicaDirectory {
         return fileIds != null && fileIds.contains(fileId);
     }
 
-    /** Reads the whole replica, if there is one. */
-    public boolean hasIntactCopy(FileIdentity file) {
+    /** Reads the whole replica, if there is one. readListener receives the size of each read, and may throttle. */
+public boolean hasIntactCopy(FileIdentity file, LongConsumer readListener) {
         try {
             Path path = getPath(file.fileId());
-            BlockChecksums checksums = containsFile(file.fileId()) ? ChecksumFiles.computeChecksums(path) : null;
+            BlockChecksums checksums = containsFile(file.fileId()) ? ChecksumFiles.computeChecksums(path, readListener) : null;
             if (checksums == null || !checksums.matchesFile(file)) {
                 return false;
             }
@@ -114,7 +115,11 @@ public final class ReplicaDirectory {
         }
     }
 
-    public synchronized long[] listFileIds(long writeId) {
+    public synchronized boolean containsWrite(long writeId) { return fileIdsByWriteId.containsKey(writeId); }
+
+public synchronized long getFileCount() { return fileIdsByWriteId.values().stream().mapToLong(LongSet::size).sum(); }
+
+public synchronized long[] listFileIds(long writeId) {
         LongSet fileIds = fileIdsByWriteId.get(writeId);
         return fileIds == null ? new long[0] : fileIds.toLongArray();
     }

@@ -94,7 +94,7 @@ public final class FileDownloader {
         CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0);
         for (long position = 0; position < file.sizeBytes(); position += CHUNK_BYTES) {
             byte[] chunk = Futures.awaitResult(nextChunk);
-            throttle.acquireBytes(Math.max(chunk.length, Throttle.FILE_OVERHEAD_BYTES));
+            throttle.acquireBytes(chunk.length);
             if (position + CHUNK_BYTES < file.sizeBytes()) {
                 nextChunk = requestChunk(source, file, position + CHUNK_BYTES);
             }

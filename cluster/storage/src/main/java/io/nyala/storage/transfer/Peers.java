@@ -1,5 +1,7 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.common.Futures;
+import io.nyala.metadata.MetadataSnapshot;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.nyala.common.NyalaException;
@@ -30,6 +32,17 @@ public record Peers(RpcTransport transport, MembershipService membership, Metada
 
     public ReplicaPlacement createPlacement() {
         return new ReplicaPlacement(membership.getView(), metadata.getSnapshot());
+    }
+
+    /** Blocks until this worker has every acknowledged commit, however long that takes. */
+    public MetadataSnapshot awaitCurrentSnapshot() {
+        while (true) {
+            try {
+                return Futures.awaitResult(metadata.getFencedSnapshot(0, false));
+            } catch (NyalaException e) {
+                Throttle.sleepFor(Duration.ofSeconds(1));
+            }
+        }
     }
 
     public boolean isAlive(String workerName) {

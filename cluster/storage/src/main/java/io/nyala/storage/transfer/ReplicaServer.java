@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.storage.ReplicaFailureException;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
@@ -89,7 +90,7 @@ public final class ReplicaServer {
     }
 
     /** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */
-    public void checkFreeSpace(long byteCount) {
+    private void checkFreeSpace(long byteCount) {
         if (directory.getUsableBytes() - byteCount < reservedBytes) {
             throw new NyalaException(SqlState.DISK_FULL, "the disk of worker " + peers.getLocalName() + " is full");
         }
@@ -119,35 +120,44 @@ public final class ReplicaServer {
     }
 
     private CompletableFuture<Acknowledgement> startCopy(CopyRequest request) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    Semaphore permits = request.getIsRepair() ? repairPermits : writePermits;
-                    permits.acquireUninterruptibly();
-                    try {
-                        for (FileCopy file : request.getFilesList()) {
-                            copyFile(
-                                    new FileIdentity(file.getFileId(), file.getSizeBytes(), file.getChecksum()),
-                                    request);
-                        }
-                        directory.syncDirectory();
-                        return Acknowledgement.getDefaultInstance();
-                    } catch (IOException e) {
-                        throw StorageErrors.createWriteError(e);
-                    } finally {
-                        permits.release();
+        return CompletableFuture.supplyAsync(() -> copyFiles(request), executor);
+    }
+
+    /** A file that no source can supply fails the request, but does not keep the others from being copied. */
+    private Acknowledgement copyFiles(CopyRequest request) {
+        Semaphore permits = request.getIsRepair() ? repairPermits : writePermits;
+        permits.acquireUninterruptibly();
+        try {
+            ReplicaFailureException sourceFailure = null;
+            for (FileCopy file : request.getFilesList()) {
+                try {
+                    copyFile(new FileIdentity(file.getFileId(), file.getSizeBytes(), file.getChecksum()), request);
+                } catch (ReplicaFailureException e) {
+                    if (!request.getIsRepair()) {
+                        throw e;
                     }
-                },
-                executor);
+                    sourceFailure = e;
+                }
+            }
+            directory.syncDirectory();
+            if (sourceFailure != null) {
+                throw sourceFailure;
+            }
+            return Acknowledgement.getDefaultInstance();
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        } finally {
+            permits.release();
+        }
     }
 
     private void copyFile(FileIdentity file, CopyRequest request) throws IOException {
+        Throttle throttle = request.getIsRepair() ? repairThrottle : Throttle.UNLIMITED;
+        if (!request.getIsRepair()) { checkFreeSpace(0); }
+        if (directory.hasIntactCopy(file, throttle::acquireBytes)) { DurableFiles.syncPath(directory.getPath(file.fileId())); return; }
         checkFreeSpace(file.sizeBytes());
-        if (directory.hasIntactCopy(file)) {
-            DurableFiles.syncPath(directory.getPath(file.fileId()));
-            return;
-        }
         Download download = downloader.downloadFile(
-                file, request.getSourceNamesList(), request.getIsRepair() ? repairThrottle : Throttle.UNLIMITED);
+                file, request.getSourceNamesList(), throttle);
         try {
             DurableFiles.syncPath(download.path());
             directory.installFile(file.fileId(), download.path());

@@ -18,18 +18,17 @@ public final class Throttle {
         this.bytesPerSecond = bytesPerSecond;
     }
 
-    /** Waits until the bytes of earlier calls have been paid for. */
+    /** Waits until the bytes of earlier calls have been paid for. A call costs at least FILE_OVERHEAD_BYTES. */
     public void acquireBytes(long byteCount) {
         long waitNanos;
         synchronized (this) {
             long nowNanos = System.nanoTime();
             waitNanos = Math.max(0, nextFreeNanos - nowNanos);
-            nextFreeNanos = nowNanos + waitNanos + (long) (byteCount * 1e9 / bytesPerSecond);
+            nextFreeNanos = nowNanos + waitNanos + (long) (Math.max(byteCount, FILE_OVERHEAD_BYTES) * 1e9 / bytesPerSecond);
         }
-        try {
-            if (waitNanos > 0) {
-                Thread.sleep(Duration.ofNanos(waitNanos));
-            }
+        if (waitNanos > 0) { sleepFor(Duration.ofNanos(waitNanos)); } }
+
+static void sleepFor(Duration duration) { try { Thread.sleep(duration);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new NyalaException(SqlState.ADMIN_SHUTDOWN, "the worker is stopping", e);

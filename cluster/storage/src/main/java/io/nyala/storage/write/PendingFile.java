@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A temporary file of one partition that can take further row groups. Used by one thread at a time. */
-final class PendingFile {
+public final class PendingFile {
     private static final Logger LOG = LoggerFactory.getLogger(PendingFile.class);
 
     /** A scan assigns whole files to workers, so even a table of a few million rows needs several. */
@@ -24,7 +24,7 @@ final class PendingFile {
     private final BatchFileWriter writer;
     private long rowCount;
 
-    PendingFile(Path path, List<Column> columns) throws IOException {
+    public PendingFile(Path path, List<Column> columns) throws IOException {
         this.path = path;
         writer = new BatchFileWriter(
                 path,
@@ -32,15 +32,13 @@ final class PendingFile {
                 columns.stream().map(Column::type).toList());
     }
 
-    Path getPath() {
+    public Path getPath() {
         return path;
     }
 
-    void writeRowGroup(List<Batch> batches) throws IOException {
-        for (Batch batch : batches) {
-            writer.writeBatch(batch);
-            rowCount += batch.rowCount();
-        }
+    public void writeBatch(Batch batch) throws IOException { writer.writeBatch(batch); rowCount += batch.rowCount(); }
+
+void writeRowGroup(List<Batch> batches) throws IOException { for (Batch batch : batches) { writeBatch(batch); }
         writer.flushRowGroup();
     }
 
@@ -48,11 +46,11 @@ final class PendingFile {
         return rowCount >= TARGET_ROW_COUNT || writer.getWrittenBytes() >= TARGET_SIZE_BYTES;
     }
 
-    WrittenFile finishFile() throws IOException {
+    public WrittenFile finishFile() throws IOException {
         return writer.finishFile();
     }
 
-    void discardFile() {
+    public void discardFile() {
         try (writer) {
             Files.deleteIfExists(path);
         } catch (IOException e) {

@@ -12,14 +12,14 @@ public record WriteLayout(List<Column> columns, List<Column> partitionKey) {
     }
 
     /** Returns the columns that files hold. Parquet needs one, even if all columns belong to the partition key. */
-    List<Column> getStoredColumns() {
+    public List<Column> getStoredColumns() {
         List<Column> stored = columns.stream()
                 .filter(column -> !partitionKey.contains(column))
                 .toList();
         return stored.isEmpty() ? List.of(columns.getFirst()) : stored;
     }
 
-    ColumnMapping getMapping() {
+    public ColumnMapping getMapping() {
         return ColumnMapping.of(columns, partitionKey);
     }
 }

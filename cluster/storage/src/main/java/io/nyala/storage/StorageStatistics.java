@@ -1,0 +1,17 @@
+package io.nyala.storage;
+
+/**
+ * The state of one worker's store. The last five are totals since the process started.
+ *
+ * @param damagedCount the replicas that are known to be missing or corrupt, and are not yet restored
+ * @param mergedCount the small files that compaction has replaced
+ */
+public record StorageStatistics(
+        long replicaCount,
+        long usableBytes,
+        long damagedCount,
+        long restoredCount,
+        long scrubbedCount,
+        long movedSetCount,
+        long mergedCount,
+        long deletedCount) {}

@@ -1,0 +1,68 @@
+package io.nyala.storage.maintenance;
+
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ReplicaSet;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** Passes over all manifests of a snapshot. They create objects only for the files that they return. */
+final class FileLists {
+    private FileLists() {}
+
+    static IntSet findSetIds(MetadataSnapshot snapshot, String workerName) {
+        IntSet setIds = new IntOpenHashSet();
+        for (ReplicaSet set : snapshot.getReplicaSets()) {
+            if (set.workerNames().contains(workerName)) {
+                setIds.add(set.id());
+            }
+        }
+        return setIds;
+    }
+
+    static List<Manifest> listManifests(MetadataSnapshot snapshot) {
+        return snapshot.getTables().flatMap(table -> table.getManifests().stream()).toList();
+    }
+
+    static List<DataFile> findFiles(MetadataSnapshot snapshot, IntSet setIds, LongPredicate fileIdFilter) {
+        List<DataFile> files = new ArrayList<>();
+        for (Manifest manifest : listManifests(snapshot)) {
+            files.addAll(findFiles(manifest, setIds, fileIdFilter));
+        }
+        return files;
+    }
+
+    static List<DataFile> findFiles(Manifest manifest, IntSet setIds, LongPredicate fileIdFilter) {
+        List<DataFile> files = new ArrayList<>();
+        for (int index = 0; index < manifest.getFileCount(); index++) {
+            if (setIds.contains(manifest.getReplicaSetId(index)) && fileIdFilter.test(manifest.getFileId(index))) {
+                files.add(manifest.getFile(index));
+            }
+        }
+        yieldCarrier();
+        return files;
+    }
+
+    static Int2LongMap sumBytesBySetId(MetadataSnapshot snapshot) {
+        Int2LongOpenHashMap bytesBySetId = new Int2LongOpenHashMap();
+        for (Manifest manifest : listManifests(snapshot)) {
+            for (int index = 0; index < manifest.getFileCount(); index++) {
+                bytesBySetId.addTo(manifest.getReplicaSetId(index), manifest.getSizeBytes(index));
+            }
+            yieldCarrier();
+        }
+        return bytesBySetId;
+    }
+
+    /** Virtual threads are not preempted, and client sessions share their carriers. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    static void yieldCarrier() {
+        Thread.yield();
+    }
+}

@@ -1,0 +1,111 @@
+package io.nyala.storage.maintenance;
+
+import java.util.concurrent.atomic.LongAdder;
+import io.nyala.storage.FileStore;
+import io.nyala.storage.StorageConfig;
+import io.nyala.storage.StorageStatistics;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaServer;
+import io.nyala.storage.transfer.Throttle;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.ExecutorService;
+import java.util.function.BinaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The background work of one worker's store. Each kind is a loop on a virtual thread of its own. */
+public final class Maintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+
+    /** Lets reports accumulate, because each restoration round passes over all manifests. */
+    private static final Duration RESTORE_PAUSE = Duration.ofMillis(100);
+
+    private static final Duration MOVE_INTERVAL = Duration.ofSeconds(1);
+
+    /** Longer than a commit can take. A write may name a replica that this worker lost just before it restarted. */
+    private static final Duration SECOND_INVENTORY_DELAY = Duration.ofSeconds(20);
+
+    private static final Duration INVENTORY_INTERVAL = Duration.ofMinutes(15);
+    private static final Duration MAX_FIRST_SCRUB_DELAY = Duration.ofMinutes(10);
+
+    @FunctionalInterface
+    private interface Task {
+        void run() throws InterruptedException;
+    }
+
+    private final StorageConfig config;
+    private final Peers peers;
+    private final ReplicaDirectory directory;
+    private final ExecutorService executor;
+    private final ReplicaRestorer restorer;
+    private final ReplicaAuditor auditor;
+    private final ReplicaSetMover mover;
+    private final FileDeleter deleter;
+    private final LongAdder mergedFileCount = new LongAdder();
+
+    /** @param executor starts a thread per task; shutting it down ends the loops */
+    public Maintenance(
+            StorageConfig config, Peers peers, ReplicaDirectory directory, ReplicaServer server, ExecutorService executor) {
+        this.config = config;
+        this.peers = peers;
+        this.directory = directory;
+        this.executor = executor;
+        restorer = new ReplicaRestorer(peers, server);
+        auditor = new ReplicaAuditor(peers, directory, restorer, new Throttle(config.scrubBytesPerSecond()));
+        mover = new ReplicaSetMover(peers, server, config.repairDelay());
+        deleter = new FileDeleter(peers, directory, executor);
+    }
+
+    public void start(FileStore store) {
+        peers.metadata().setDeletionListener(deletion -> {
+            if (!executor.isShutdown()) {
+                deleter.submitDeletion(deletion);
+            }
+        });
+        Duration firstScrubDelay =
+                BinaryOperator.<Duration>minBy(Comparator.naturalOrder()).apply(config.scrubInterval(), MAX_FIRST_SCRUB_DELAY);
+        startLoop("restoration", Duration.ZERO, RESTORE_PAUSE, restorer::restoreReplicas);
+        startLoop("inventory", Duration.ZERO, INVENTORY_INTERVAL, () -> {
+            auditor.takeInventory();
+            Thread.sleep(SECOND_INVENTORY_DELAY);
+            auditor.takeInventory();
+        });
+        startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
+        startLoop("repair", MOVE_INTERVAL, MOVE_INTERVAL, mover::moveReplicaSets);
+        startLoop("compaction", config.compactionDelay(), config.compactionDelay(), new Compactor(peers, store, mergedFileCount)::runRound);
+    }
+
+    /** Does not block. Verifies this worker's replica of the file, and replaces it if it is bad. */
+    public void reportReplica(long fileId) {
+        restorer.reportReplica(fileId);
+    }
+
+    public StorageStatistics getStatistics() {
+        return new StorageStatistics(
+                directory.getFileCount(),
+                directory.getUsableBytes(),
+                restorer.getPendingCount(),
+                restorer.restoredCount.sum(),
+                auditor.scrubbedCount.sum(),
+                mover.movedSetCount.sum(),
+                mergedFileCount.sum(),
+                deleter.deletedCount.sum());
+    }
+
+    private void startLoop(String name, Duration firstDelay, Duration pause, Task task) {
+        executor.submit(() -> {
+            for (Thread.sleep(firstDelay); !executor.isShutdown(); Thread.sleep(pause)) {
+                try {
+                    task.run();
+                } catch (RuntimeException | OutOfMemoryError e) {
+                    if (!executor.isShutdown()) {
+                        LOG.error("A round of storage {} failed", name, e);
+                    }
+                }
+            }
+            return null;
+        });
+    }
+}

@@ -1,0 +1,177 @@
+package io.nyala.storage.maintenance;
+
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.storage.transfer.ReplicaPlacement;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Decides which replica sets should change their workers. It does no I/O, and its caller supplies the time. */
+final class RepairPlanner {
+    /** A worker with less than this share of the mean volume takes over replica sets. */
+    private static final double BALANCE_THRESHOLD = 0.7;
+
+    /** @param workerNames the set's workers after the move */
+    record Move(ReplicaSet set, List<String> workerNames) {
+        List<String> getAddedNames() {
+            return workerNames.stream().filter(name -> !set.workerNames().contains(name)).toList();
+        }
+    }
+
+    private final String localName;
+    private final long repairDelayNanos;
+    private final Map<String, Long> absenceStartNanos = new HashMap<>();
+    private long nextBalanceNanos;
+
+    RepairPlanner(String localName, Duration repairDelay, long nowNanos) {
+        this.localName = localName;
+        repairDelayNanos = repairDelay.toNanos();
+        nextBalanceNanos = nowNanos + repairDelayNanos;
+    }
+
+    /**
+     * Returns the moves that this worker has to carry out: those of the sets whose first live member it is.
+     *
+     * @param failedNames workers that could not take copies recently
+     */
+    List<Move> planRepairs(MetadataSnapshot snapshot, MembershipView view, Set<String> failedNames, long nowNanos) {
+        List<Move> moves = new ArrayList<>();
+        ReplicaPlacement placement = null;
+        absenceStartNanos.keySet().removeIf(name -> !isAbsent(view, name));
+        for (ReplicaSet set : snapshot.getReplicaSets()) {
+            if (!set.workerNames().contains(localName)) {
+                continue;
+            }
+            List<String> keptNames = set.workerNames().stream()
+                    .filter(name -> !isLost(view, name, nowNanos) && snapshot.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
+                    .toList();
+            if (keptNames.size() < Math.max(ReplicaPlacement.REPLICA_COUNT, set.workerNames().size())
+                    && isLeader(snapshot, view, set.workerNames())) {
+                placement = placement == null ? new ReplicaPlacement(view, snapshot) : placement;
+                List<String> workerNames = chooseMembers(snapshot, view, placement, set, keptNames, failedNames);
+                if (!workerNames.equals(set.workerNames())) {
+                    moves.add(new Move(set, workerNames));
+                }
+            }
+        }
+        return moves;
+    }
+
+    /**
+     * Returns at most one move toward an underfilled worker, such as a new one. Only the first worker plans these,
+     * once per repair delay, and only while every worker is running.
+     */
+    Optional<Move> planBalancing(
+            MetadataSnapshot snapshot, MembershipView view, Supplier<Int2LongMap> setSizes, long nowNanos) {
+        if (nowNanos - nextBalanceNanos < 0) {
+            return Optional.empty();
+        }
+        List<WorkerInfo> workers = view.getWorkers().stream()
+                .filter(worker -> snapshot.getWorkerLifecycle(worker.name()) == WorkerLifecycle.ACTIVE)
+                .toList();
+        boolean mayBalance = !workers.isEmpty()
+                && workers.getFirst().name().equals(localName)
+                && workers.stream().allMatch(WorkerInfo::isAvailable);
+        Optional<Move> move = mayBalance ? findBalancingMove(snapshot, view, workers, setSizes.get()) : Optional.empty();
+        nextBalanceNanos = move.isPresent() ? nowNanos : nowNanos + repairDelayNanos;
+        return move;
+    }
+
+    /** A lost or draining member stays for as long as it has no replacement: a lost one may yet return. */
+    private static List<String> chooseMembers(
+            MetadataSnapshot snapshot,
+            MembershipView view,
+            ReplicaPlacement placement,
+            ReplicaSet set,
+            List<String> keptNames,
+            Set<String> failedNames) {
+        List<String> workerNames = new ArrayList<>(keptNames);
+        // Sets that lose the same worker choose different replacements, which then copy in parallel.
+        long startIndex = placement.findRingIndex(set.workerNames().getFirst()) + (long) set.id();
+        placement.chooseWorkers(startIndex, keptNames, failedNames).stream()
+                .filter(name -> isAlive(view, name))
+                .forEach(workerNames::add);
+        for (String name : set.workerNames()) {
+            if (workerNames.size() < placement.getTargetCount()
+                    && !workerNames.contains(name)
+                    && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED) {
+                workerNames.add(name);
+            }
+        }
+        return workerNames.stream().sorted().toList();
+    }
+
+    private static Optional<Move> findBalancingMove(
+            MetadataSnapshot snapshot, MembershipView view, List<WorkerInfo> workers, Int2LongMap bytesBySetId) {
+        Map<String, Long> bytesByWorker = new TreeMap<>();
+        workers.forEach(worker -> bytesByWorker.put(worker.name(), 0L));
+        for (ReplicaSet set : snapshot.getReplicaSets()) {
+            set.workerNames().forEach(name -> bytesByWorker.computeIfPresent(name, (_, sum) -> sum + bytesBySetId.get(set.id())));
+        }
+        double meanBytes = bytesByWorker.values().stream().mapToLong(Long::longValue).average().orElseThrow();
+        Map.Entry<String, Long> target = bytesByWorker.entrySet().stream().min(Map.Entry.comparingByValue()).orElseThrow();
+        Move bestMove = null;
+        double bestGain = 0;
+        for (ReplicaSet set : target.getValue() < BALANCE_THRESHOLD * meanBytes ? snapshot.getReplicaSets() : List.<ReplicaSet>of()) {
+            if (set.workerNames().contains(target.getKey()) || !bytesByWorker.keySet().containsAll(set.workerNames())) {
+                continue;
+            }
+            for (String sourceName : set.workerNames()) {
+                long setBytes = bytesBySetId.get(set.id());
+                // Positive only if the two volumes end up clearly closer, so that no set moves back and forth.
+                double gain = setBytes * (bytesByWorker.getOrDefault(sourceName, 0L) - target.getValue() - 1.5 * setBytes);
+                List<String> workerNames = set.workerNames().stream()
+                        .map(name -> name.equals(sourceName) ? target.getKey() : name)
+                        .sorted()
+                        .toList();
+                if (gain > bestGain && countRacks(view, workerNames) >= countRacks(view, set.workerNames())) {
+                    bestGain = gain;
+                    bestMove = new Move(set, workerNames);
+                }
+            }
+        }
+        return Optional.ofNullable(bestMove);
+    }
+
+    private static long countRacks(MembershipView view, List<String> workerNames) {
+        return view.getWorkers().stream()
+                .filter(worker -> workerNames.contains(worker.name()))
+                .map(WorkerInfo::rack)
+                .distinct()
+                .count();
+    }
+
+    private boolean isLeader(MetadataSnapshot snapshot, MembershipView view, List<String> memberNames) {
+        return memberNames.stream()
+                .filter(name -> isAlive(view, name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
+                .findFirst()
+                .equals(Optional.of(localName));
+    }
+
+    private boolean isLost(MembershipView view, String name, long nowNanos) {
+        return isAbsent(view, name)
+                && nowNanos - absenceStartNanos.computeIfAbsent(name, _ -> nowNanos) >= repairDelayNanos;
+    }
+
+    private static boolean isAbsent(MembershipView view, String name) {
+        WorkerInfo worker = view.findWorker(name);
+        return worker == null || worker.state() == WorkerState.DEAD;
+    }
+
+    private static boolean isAlive(MembershipView view, String name) {
+        WorkerInfo worker = view.findWorker(name);
+        return worker != null && worker.state() == WorkerState.ALIVE;
+    }
+}

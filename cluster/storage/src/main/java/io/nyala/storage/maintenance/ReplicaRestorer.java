@@ -1,0 +1,93 @@
+package io.nyala.storage.maintenance;
+
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaServer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces this worker's bad replicas with copies from the other members of their replica sets. That changes no
+ * metadata, so it works while the catalog is down.
+ */
+final class ReplicaRestorer {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaRestorer.class);
+    private static final int CONCURRENT_FILE_COUNT = 4;
+    private static final long MAX_RETRY_SECONDS = 60;
+
+    final LongAdder restoredCount = new LongAdder();
+
+    private final Peers peers;
+    private final ReplicaServer server;
+    private final Set<Long> pendingFileIds = ConcurrentHashMap.newKeySet();
+    private final Semaphore reports = new Semaphore(0);
+    private long retrySeconds = 1;
+
+    ReplicaRestorer(Peers peers, ReplicaServer server) {
+        this.peers = peers;
+        this.server = server;
+    }
+
+    /** Does not block. A report is harmless if the replica is intact, or is not this worker's. */
+    void reportReplica(long fileId) {
+        if (pendingFileIds.add(fileId)) {
+            reports.release();
+        }
+    }
+
+    int getPendingCount() {
+        return pendingFileIds.size();
+    }
+
+    /** Waits for a report or for the time to retry earlier failures, and handles all pending files. */
+    void restoreReplicas() throws InterruptedException {
+        boolean hasReport = reports.tryAcquire(pendingFileIds.isEmpty() ? Long.MAX_VALUE : retrySeconds, TimeUnit.SECONDS);
+        retrySeconds = hasReport ? 1 : Math.min(2 * retrySeconds, MAX_RETRY_SECONDS);
+        reports.drainPermits();
+        Set<Long> fileIds = new HashSet<>(pendingFileIds);
+        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        List<DataFile> files =
+                FileLists.findFiles(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), fileIds::contains);
+        fileIds.removeAll(files.stream().map(DataFile::fileId).collect(Collectors.toSet()));
+        pendingFileIds.removeAll(fileIds);
+        List<String> errors = files.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, file -> restoreFile(file, snapshot)))
+                .flatMap(List::stream)
+                .toList();
+        if (!errors.isEmpty()) {
+            LOG.error("Could not restore {} of {} replicas; will retry. First error: {}", errors.size(), files.size(), errors.getFirst());
+        } else if (!files.isEmpty()) {
+            LOG.warn("Restored {} missing or damaged replicas, such as {}", files.size(), ReplicaDirectory.getFileName(files.getFirst().fileId()));
+        }
+    }
+
+    /** Returns the error message, if there is one. */
+    private List<String> restoreFile(DataFile file, MetadataSnapshot snapshot) {
+        String localName = peers.getLocalName();
+        List<String> sourceNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames().stream()
+                .filter(name -> !name.equals(localName))
+                .toList();
+        try {
+            Futures.awaitResult(server.requestCopies(localName, List.of(FileIdentity.of(file)), sourceNames, true));
+            pendingFileIds.remove(file.fileId());
+            restoredCount.increment();
+            return List.of();
+        } catch (NyalaException e) {
+            return List.of(e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.nyala.storage.maintenance;
+
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.MembershipView;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ReplicaSet;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.maintenance.RepairPlanner.Move;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaServer;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out the planner's moves: new members first copy every file of the set, and only then does the set change. */
+final class ReplicaSetMover {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSetMover.class);
+    private static final int BATCH_FILE_COUNT = 32;
+    private static final int CONCURRENT_BATCH_COUNT = 3;
+    private static final int MAX_COMMIT_ATTEMPTS = 20;
+    private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    final LongAdder movedSetCount = new LongAdder();
+
+    private final Peers peers;
+    private final ReplicaServer server;
+    private final RepairPlanner planner;
+    private final Map<String, Long> workerFailureNanos = new HashMap<>();
+    private final Map<Integer, Long> setFailureNanos = new HashMap<>();
+
+    ReplicaSetMover(Peers peers, ReplicaServer server, Duration repairDelay) {
+        this.peers = peers;
+        this.server = server;
+        planner = new RepairPlanner(peers.getLocalName(), repairDelay, System.nanoTime());
+    }
+
+    /** Runs the moves that are due, one after another. */
+    void moveReplicaSets() {
+        for (Move move = planNextMove(); move != null; move = planNextMove()) {
+            try {
+                runMove(move);
+            } catch (NyalaException e) {
+                setFailureNanos.put(move.set().id(), System.nanoTime());
+                LOG.warn("Could not move replica set {} to {}; will retry: {}", move.set().workerNames(), move.workerNames(), e.getMessage());
+            }
+        }
+    }
+
+    private @Nullable Move planNextMove() {
+        long nowNanos = System.nanoTime();
+        setFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > RETRY_NANOS);
+        workerFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > 3 * RETRY_NANOS);
+        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        MembershipView view = peers.membership().getView();
+        List<Move> moves = new ArrayList<>(planner.planRepairs(snapshot, view, workerFailureNanos.keySet(), nowNanos));
+        if (moves.isEmpty() && workerFailureNanos.isEmpty() && setFailureNanos.isEmpty()) {
+            planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos).ifPresent(moves::add);
+        }
+        return moves.stream()
+                .filter(move -> !setFailureNanos.containsKey(move.set().id()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Writes may add files to the set meanwhile. The commit is then refused, and the next round copies only those. */
+    private void runMove(Move move) {
+        // Without a new member, the remaining ones must prove their copies before the set gives up another.
+        List<String> targetNames = move.getAddedNames().isEmpty()
+                ? move.workerNames().stream().filter(peers::isAlive).toList()
+                : move.getAddedNames();
+        LongSet copiedFileIds = new LongOpenHashSet();
+        for (int attempt = 1; ; attempt++) {
+            MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
+            ReplicaSet set = snapshot.getReplicaSet(move.set().id());
+            if (!set.workerNames().equals(move.set().workerNames())) {
+                return;
+            }
+            List<DataFile> files = FileLists.findFiles(snapshot, IntSet.of(set.id()), copiedFileIds::add);
+            if (targetNames.isEmpty() && !files.isEmpty()) {
+                throw new NyalaException(SqlState.CONNECTION_FAILURE, "none of the remaining workers is running");
+            }
+            targetNames.forEach(targetName -> copyFiles(files, targetName, set.workerNames()));
+            try {
+                Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), move.workerNames());
+                peers.metadata().commitChanges(List.of(update), List.of(), true);
+                movedSetCount.increment();
+                LOG.info("Moved {} files from workers {} to {}", copiedFileIds.size(), set.workerNames(), move.workerNames());
+                return;
+            } catch (NyalaException e) {
+                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_COMMIT_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** A file without a readable replica fails the move, but only after the other files have been copied. */
+    private void copyFiles(List<DataFile> files, String targetName, List<String> memberNames) {
+        List<String> sourceNames = memberNames.stream().filter(name -> !name.equals(targetName)).toList();
+        List<NyalaException> sourceErrors;
+        try {
+            sourceErrors = files.stream()
+                    .map(FileIdentity::of)
+                    .gather(Gatherers.windowFixed(BATCH_FILE_COUNT))
+                    .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> copyBatch(batch, targetName, sourceNames)))
+                    .flatMap(List::stream)
+                    .toList();
+        } catch (NyalaException e) {
+            workerFailureNanos.put(targetName, System.nanoTime());
+            throw e;
+        }
+        if (!sourceErrors.isEmpty()) {
+            throw sourceErrors.getFirst();
+        }
+    }
+
+    /** Throws an error of the target, and returns one of the sources. */
+    private List<NyalaException> copyBatch(List<FileIdentity> batch, String targetName, List<String> sourceNames) {
+        try {
+            Futures.awaitResult(server.requestCopies(targetName, batch, sourceNames, true));
+            return List.of();
+        } catch (NyalaException e) {
+            if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
+                throw e;
+            }
+            return List.of(e);
+        }
+    }
+}

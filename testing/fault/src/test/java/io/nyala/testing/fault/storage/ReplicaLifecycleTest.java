@@ -1,0 +1,108 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
+import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.cli.NyalaCommand;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Workers that lose their disks, die, join and leave, and files that are merged or dropped. */
+@Timeout(240)
+class ReplicaLifecycleTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void wipingEveryDiskInTurnLosesNoColdFile() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of())) {
+            List<String> expectedSums = cluster.createShipments();
+            for (String name : cluster.nodes().getWorkerNames()) {
+                cluster.nodes().killNodes(name);
+                cluster.nodes().wipeDisk(name);
+                cluster.nodes().startNodes(name);
+                cluster.waitUntilDiskMatchesMetadata(name);
+            }
+            assertThat(cluster.query(SUM_QUERY)).isEqualTo(expectedSums);
+
+            cluster.nodes().killNodes(cluster.getName(2));
+            cluster.query("INSERT INTO shipments VALUES (0, '', 99)");
+            assertThat(cluster.query("SELECT min(replica_count) FROM system.files")).containsExactly("2");
+            cluster.nodes().startNodes(cluster.getName(2));
+            cluster.waitUntilEveryFileHasLiveReplicas(3);
+            cluster.waitUntilDiskMatchesMetadata(cluster.getName(2));
+        }
+    }
+
+    @Test
+    void replicasLeaveDeadAndDrainingWorkersAndReachNewOnes() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 4, Map.of("repair-delay", "2s"))) {
+            List<String> expectedSums = cluster.createShipments();
+            String deadName = cluster.getName(3);
+            cluster.nodes().killNodes(deadName);
+            waitUntil("no file names the dead worker", () -> cluster.listAssignedFiles(deadName).isEmpty());
+            cluster.waitUntilEveryFileHasLiveReplicas(3);
+            assertThat(removeWorker(cluster, deadName)).isZero();
+
+            cluster.nodes().addWorkers(1);
+            String newName = cluster.getName(4);
+            waitUntil("the new worker holds replicas", () -> !cluster.listAssignedFiles(newName).isEmpty());
+            cluster.waitUntilDiskMatchesMetadata(cluster.getName(0));
+
+            assertThat(removeWorker(cluster, cluster.getName(1))).isZero();
+            assertThat(removeWorker(cluster, cluster.getName(2))).isZero();
+            cluster.waitUntilEveryFileHasLiveReplicas(2);
+            cluster.waitUntilDiskMatchesMetadata(newName);
+            assertThat(cluster.listStoredFiles(newName)).hasSize(12);
+            assertThat(cluster.query(4, SUM_QUERY)).isEqualTo(expectedSums);
+        }
+    }
+
+    @Test
+    void smallFilesAreMergedAcrossSchemaChangesAndUnusedFilesAreDeleted() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 4, Map.of("compaction-delay", "1s"));
+                Connection connection = cluster.nodes().openConnection(1)) {
+            cluster.query("CREATE TABLE events (id integer, old text, day integer) PARTITIONED BY (day)");
+            for (int id = 1; id <= 3; id++) {
+                cluster.query("INSERT INTO events VALUES (" + id + ", 'a', 1), (" + id + ", 'b', NULL)");
+            }
+            cluster.query("ALTER TABLE events ALTER COLUMN id TYPE bigint");
+            cluster.query("ALTER TABLE events RENAME COLUMN old TO note");
+            cluster.query("ALTER TABLE events ADD COLUMN old integer");
+            cluster.query("INSERT INTO events VALUES (5000000000, 'c', 1, 7), (4, 'd', NULL, 8)");
+            waitUntil("each partition has one file", () -> cluster.query("SELECT count(*) FROM system.files").equals(List.of("2")));
+            assertThat(cluster.query("SELECT day, string_agg(concat(id, note, old), ' ' ORDER BY id) FROM events GROUP BY 1 ORDER BY 1"))
+                    .containsExactly("1|1a 2a 3a 5000000000c7", "null|1b 2b 3b 4d8");
+
+            LocalCluster.executeSql(connection, "BEGIN");
+            LocalCluster.executeSql(connection, "INSERT INTO events SELECT i, 'x', i, i FROM generate_series(1, 20) AS i");
+            LocalCluster.executeSql(connection, "ROLLBACK");
+            cluster.query("ALTER TABLE events DROP PARTITION (day = 1)");
+            cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
+            assertThat(cluster.query("SELECT sum(id) FROM events")).containsExactly("10");
+        }
+    }
+
+    @Test
+    void aFullDiskRefusesWritesAndLeavesNothing() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 2, Map.of("disk-reserve", "1000000g"))) {
+            assertThatThrownBy(cluster::createShipments)
+                    .hasFieldOrPropertyWithValue("SQLState", "53100")
+                    .hasMessageContaining("is full");
+            assertThat(cluster.query("SELECT count(*) FROM shipments")).containsExactly("0");
+            cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
+        }
+    }
+
+    private static int removeWorker(StorageCluster cluster, String name) {
+        return NyalaCommand.createCommandLine().execute("node", "remove", "--url", cluster.nodes().getSqlUrl(0), name);
+    }
+}

@@ -1,0 +1,83 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.harness.Await.waitUntil;
+
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A cluster with short maintenance delays, and views of its files on disk and in the metadata. */
+record StorageCluster(LocalCluster nodes) implements AutoCloseable {
+    static final String SUM_QUERY = "SELECT count(*), sum(id), sum(length(note)) FROM shipments";
+
+    static StorageCluster start(Path root, int workerCount, Map<String, String> settings) {
+        Map<String, String> allSettings = new HashMap<>(Map.of("deletion-grace-period", "2s"));
+        allSettings.putAll(settings);
+        return new StorageCluster(LocalCluster.start(root, workerCount, 1, 512L << 20, allSettings));
+    }
+
+    /** Creates 12 files of about 300 KB each. Returns the result of SUM_QUERY. */
+    List<String> createShipments() throws SQLException {
+        query("CREATE TABLE shipments (id bigint, note text, depot integer) PARTITIONED BY (depot)");
+        query("INSERT INTO shipments SELECT i, md5(i::text), i % 12 FROM generate_series(1, 96000) AS i");
+        return List.of("96000|4608048000|3072000");
+    }
+
+    List<String> query(String sql) throws SQLException {
+        return query(0, sql);
+    }
+
+    List<String> query(int workerIndex, String sql) throws SQLException {
+        return nodes.executeSql(workerIndex, sql).stream()
+                .map(row -> String.join("|", row))
+                .toList();
+    }
+
+    String getName(int workerIndex) {
+        return nodes.getWorkerNames().get(workerIndex);
+    }
+
+    Path getFileDirectory(String workerName) {
+        return nodes.getDataDirectory(workerName).resolve("files").resolve("files");
+    }
+
+    Set<Path> listStoredFiles(String workerName) throws IOException {
+        try (Stream<Path> paths = Files.list(getFileDirectory(workerName))) {
+            return paths.filter(path -> path.toString().endsWith(".parquet")).collect(Collectors.toSet());
+        }
+    }
+
+    /** Returns the paths of the replicas that the metadata assigns to the worker. */
+    Set<Path> listAssignedFiles(String workerName) throws SQLException {
+        return query("SELECT file_id FROM system.files WHERE '" + workerName + "' = ANY (replicas)").stream()
+                .map(id -> getFileDirectory(workerName).resolve(ReplicaDirectory.getFileName(Long.parseLong(id))))
+                .collect(Collectors.toSet());
+    }
+
+    void waitUntilDiskMatchesMetadata(String workerName) {
+        waitUntil(
+                "the disk of " + workerName + " holds exactly its replicas",
+                () -> listStoredFiles(workerName).equals(listAssignedFiles(workerName)));
+    }
+
+    void waitUntilEveryFileHasLiveReplicas(int replicaCount) {
+        waitUntil(
+                "every file has " + replicaCount + " replicas, all of them live",
+                () -> query("SELECT DISTINCT replica_count, live_replica_count FROM system.files")
+                        .equals(List.of(replicaCount + "|" + replicaCount)));
+    }
+
+    @Override
+    public void close() {
+        nodes.close();
+    }
+}
