@@ -93,7 +93,7 @@ class ReplicaLifecycleTest {
 
     @Test
     void aFullDiskRefusesWritesAndLeavesNothing() throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(root, 2, Map.of("disk-reserve", "1000000g"))) {
+        try (StorageCluster cluster = StorageCluster.start(root, 2, Map.of("disk-reserve", "99999g"))) {
             assertThatThrownBy(cluster::createShipments)
                     .hasFieldOrPropertyWithValue("SQLState", "53100")
                     .hasMessageContaining("is full");

@@ -1,0 +1,90 @@
+package io.nyala.parquet;
+
+import com.google.protobuf.ByteString;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Interval;
+import io.nyala.vector.TypeKind;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Array;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Reads and writes Parquet with DuckDB. Values travel as text, and are boxed as TypeKind documents. */
+final class DuckDbOracle {
+    private DuckDbOracle() {}
+
+    static void executeSql(String sql) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    static List<List<Object>> readRows(Path path, List<FileColumn.Supported> columns) throws SQLException {
+        String outputs = columns.stream()
+                .map(column -> formatAsText('"' + column.name() + '"', column.getType()))
+                .collect(Collectors.joining(", "));
+        List<List<Object>> rows = new ArrayList<>();
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery("SELECT " + outputs + " FROM read_parquet('" + path + "')")) {
+            while (result.next()) {
+                List<Object> row = new ArrayList<>();
+                for (FileColumn.Supported column : columns) {
+                    Object value = result.getObject(row.size() + 1);
+                    row.add(parseValue(value instanceof Array array ? array.getArray() : value, column.getType()));
+                }
+                rows.add(row);
+            }
+        }
+        return rows;
+    }
+
+    private static String formatAsText(String operand, DataType type) {
+        String template =
+                switch (type.kind()) {
+                    case ARRAY -> "list_transform(%s, lambda x: " + formatAsText("x", type.getElementType()) + ")";
+                    case REAL, DOUBLE -> "%s::DOUBLE";
+                    case BYTEA -> "hex(%s)";
+                    case DATE -> "(%s - DATE '1970-01-01')";
+                    case TIME, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(%s)";
+                    case INTERVAL ->
+                        "(12 * year(%1$s) + month(%1$s)) || ' ' || day(%1$s) || ' ' || (hour(%1$s) * 3600000000"
+                                + " + minute(%1$s) * 60000000 + microsecond(%1$s))";
+                    default -> "%s";
+                };
+        return "(" + template.formatted(operand) + (type.kind() == TypeKind.ARRAY ? ")" : ")::VARCHAR");
+    }
+
+    private static Object parseValue(Object value, DataType type) {
+        if (value instanceof Object[] elements) {
+            return Arrays.stream(elements)
+                    .map(element -> parseValue(element, type.getElementType()))
+                    .toList();
+        }
+        if (!(value instanceof String text)) {
+            return null;
+        }
+        return switch (type.kind()) {
+            case BOOLEAN -> Boolean.valueOf(text);
+            case REAL, DOUBLE -> Double.valueOf(text.replace("nan", "NaN").replace("inf", "Infinity"));
+            case NUMERIC -> new BigDecimal(text);
+            case BYTEA -> ByteString.fromHex(text);
+            case TEXT, JSON, UUID -> text;
+            case INTERVAL -> {
+                long[] parts = Arrays.stream(text.split(" ")).mapToLong(Long::parseLong).toArray();
+                yield new Interval((int) parts[0], (int) parts[1], parts[2]);
+            }
+            default -> Long.valueOf(text);
+        };
+    }
+}

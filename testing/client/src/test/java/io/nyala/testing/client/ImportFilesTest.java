@@ -1,0 +1,107 @@
+package io.nyala.testing.client;
+
+import static io.nyala.testing.client.ParquetFixtures.createRow;
+import static io.nyala.testing.client.ParquetFixtures.writeFile;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.nyala.vector.DataType;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImportFilesTest extends ClientTestBase {
+    private static final List<DataType> ID_AND_NOTE = List.of(DataType.INTEGER, DataType.TEXT);
+
+    @BeforeEach
+    void createTable() throws SQLException {
+        execute("CREATE TABLE readings (id bigint NOT NULL, note varchar(5), day date, site text) PARTITIONED BY (day, site)");
+    }
+
+    @Test
+    void linksTheTreesOfAllWorkersAndAddsMissingReplicas() throws Exception {
+        Path shared = writeFile(getPath(0, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "one"));
+        Files.createDirectories(getPath(1, "t/day=2026-01-01/site=a%2Fb+c"));
+        Files.copy(shared, getPath(1, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"));
+        writeFile(
+                getPath(1, "t/site=__HIVE_DEFAULT_PARTITION__/DAY=2026-01-02/000000_0"),
+                "extra,NOTE,Id",
+                List.of(DataType.DOUBLE, DataType.TEXT, DataType.SMALLINT),
+                createRow(0.5, null, 2L));
+        writeFile(getPath(2, "t/day=2026-01-03/0.parquet"), "id,site", ID_AND_NOTE, createRow(3L, "x"), createRow(4L, "x"));
+        writeFile(getPath(2, "t/day=2026-01-04/site=x/empty.parquet"), "id,note", ID_AND_NOTE);
+        Files.writeString(getPath(2, "t/_SUCCESS"), "");
+
+        execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t'");
+
+        assertThat(Files.getAttribute(shared, "unix:nlink")).isEqualTo(2);
+        Files.delete(shared);
+        assertThat(query("SELECT * FROM readings ORDER BY id"))
+                .containsExactly("1|one|2026-01-01|a/b+c", "2|null|2026-01-02|null", "3|null|2026-01-03|x", "4|null|2026-01-03|x");
+        assertThat(query("SELECT replica_count FROM system.files WHERE schema_name = '" + schemaName + "'"))
+                .containsExactly("3", "3", "3");
+    }
+
+    @Test
+    void refusesFilesThatWouldBreakTheTable() throws Exception {
+        String partition = "/day=2026-01-01/site=a/0.parquet";
+        writeFile(getPath(0, "null" + partition), "id,note", ID_AND_NOTE, createRow(null, "a"));
+        assertImportFails("null", "23502").hasMessageContaining("null" + partition);
+        writeFile(getPath(0, "long" + partition), "id,note", ID_AND_NOTE, createRow(1L, "longer"));
+        assertImportFails("long", "22001");
+        writeFile(getPath(0, "bytes" + partition), "id,note", List.of(DataType.INTEGER, DataType.BYTEA), createRow(1L, ByteString.fromHex("ff")));
+        assertImportFails("bytes", "22021");
+        writeFile(getPath(0, "type" + partition), "id", List.of(DataType.DOUBLE), createRow(1.5));
+        assertImportFails("type", "42804");
+        writeFile(getPath(0, "conflict" + partition), "id,site", ID_AND_NOTE, createRow(1L, "b"));
+        assertImportFails("conflict", "22000").hasMessageContaining("disagree");
+        writeFile(getPath(0, "mixed/day=2026-01-01/0"), "id,site", ID_AND_NOTE, createRow(1L, "a"), createRow(1L, "b"));
+        assertImportFails("mixed", "22000").hasMessageContaining("more than one value");
+        writeFile(getPath(0, "keyless/day=2026-01-01/0"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
+        assertImportFails("keyless", "22000").hasMessageContaining("\"site\"");
+        writeFile(getPath(0, "date/day=someday/site=a/0"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
+        assertImportFails("date", "22007");
+        writeFile(getPath(0, "twice" + partition), "id,note", ID_AND_NOTE, createRow(1L, "a"));
+        writeFile(getPath(1, "twice" + partition), "id,note", ID_AND_NOTE, createRow(2L, "a"));
+        assertImportFails("twice", "22000").hasMessageContaining("differs between workers");
+        Files.writeString(getPath(0, "twice/README"), "These are not the files of a table.");
+        assertImportFails("twice/README", "XX001");
+        assertImportFails("absent", "58P01");
+        assertThat(query("SELECT count(*) FROM readings")).containsExactly("0");
+    }
+
+    @Test
+    void refusesAFileWhoseStatisticsWouldHideARow() throws Exception {
+        Path path = writeFile(getPath(0, "t/day=2026-01-01/site=a/0"), "id,note", ID_AND_NOTE, createRow(1L, "aaa"), createRow(2L, "yyy"));
+        String content = Files.readString(path, ISO_8859_1);
+        int dataEnd = content.indexOf("yyy") + 3;
+        Files.writeString(path, content.substring(0, dataEnd) + content.substring(dataEnd).replace("yyy", "bbb"), ISO_8859_1);
+        assertImportFails("t", "XX001").hasMessageContaining("statistics of column \"note\"");
+    }
+
+    @Test
+    void readsNothingOutsideTheImportDirectory(@TempDir Path outside) throws Exception {
+        Path file = writeFile(outside.resolve("day=2026-01-01/site=a/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
+        Files.createDirectories(getPath(0, "t"));
+        Files.createSymbolicLink(getPath(0, "link"), outside);
+        Files.createSymbolicLink(getPath(0, "t/0.parquet"), file);
+        assertImportFails("link", "42501");
+        assertImportFails("t", "42809");
+        assertImportFails("../..", "42501");
+        assertFails("ALTER TABLE readings IMPORT FILES FROM '" + outside + "'", "42501");
+    }
+
+    private AbstractThrowableAssert<?, ? extends Throwable> assertImportFails(String path, String expectedSqlState) {
+        return assertFails("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/" + path + "'", expectedSqlState);
+    }
+
+    private Path getPath(int workerIndex, String path) {
+        return cluster.getImportDirectory(cluster.getWorkerNames().get(workerIndex)).resolve(schemaName).resolve(path);
+    }
+}

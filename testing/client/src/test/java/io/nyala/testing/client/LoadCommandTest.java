@@ -1,0 +1,134 @@
+package io.nyala.testing.client;
+
+import static io.nyala.testing.client.ParquetFixtures.createRow;
+import static io.nyala.testing.client.ParquetFixtures.writeFile;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.cli.NyalaCommand;
+import io.nyala.vector.DataType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+class LoadCommandTest extends ClientTestBase {
+    private static final String CREATE_TABLE = "CREATE TABLE t (id integer, full_name text, weight numeric(8,2), day date)";
+    private static final List<String> EXPECTED_ROWS = List.of("1|Zoë, \"Z\"|1234.50|2026-02-01", "2|null|null|null");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void createsAPartitionedTableFromFilesThatDiffer() throws Exception {
+        writeFile(directory.resolve("day=2026-01-01/a.parquet"), "ID,tags", List.of(DataType.INTEGER, DataType.ofArray(DataType.TEXT)), createRow(1L, Arrays.asList("a", null)));
+        writeFile(directory.resolve("day=2026-01-02/b.parquet"), "weight,id", List.of(DataType.REAL, DataType.BIGINT), createRow(0.5, 5_000_000_000L));
+        Files.writeString(directory.resolve("day=2026-01-02/c.csv"), "id,weight\n3,1.5\n");
+
+        assertThat(runLoad(directory, "--create", "--label", "it's").output())
+                .contains("(id bigint, tags text[], weight real, day date) PARTITIONED BY (day)", "Loaded 3 rows from 3 files");
+        assertThat(runLoad(directory, "--create", "--label", "it's").output()).contains("Nothing loaded");
+        assertThat(query("SELECT * FROM t ORDER BY id"))
+                .containsExactly("1|{a,NULL}|null|2026-01-01", "3|null|1.5|2026-01-02", "5000000000|null|0.5|2026-01-02");
+    }
+
+    @Test
+    void convertsValuesAndSplitsOneFileIntoPartitions() throws Exception {
+        execute(CREATE_TABLE + " PARTITIONED BY (day)");
+        Path path = writeFile(directory.resolve("a.parquet"), "id,weight,day", List.of(DataType.BIGINT, DataType.DOUBLE, DataType.TEXT), createRow(1L, 0.25, "2026-01-01"), createRow(2L, null, "2026-01-02"));
+        try (InputStream input = Files.newInputStream(path)) {
+            assertThat(connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t FROM STDIN (FORMAT parquet)", input)).isEqualTo(2);
+        }
+        assertThat(query("SELECT * FROM t ORDER BY id")).containsExactly("1|null|0.25|2026-01-01", "2|null|null|2026-01-02");
+        assertThat(query("SHOW PARTITIONS t")).hasSize(2);
+    }
+
+    @Test
+    void aFailedLoadStoresNothing() throws Exception {
+        writeFile(directory.resolve("a.parquet"), "id", List.of(DataType.BIGINT), createRow(1L));
+        Files.writeString(directory.resolve("b.csv"), "id\nx\n");
+        assertLoadFails(directory, "b.csv", "--create");
+        assertFails("SELECT * FROM t", "42P01");
+
+        execute(CREATE_TABLE);
+        Files.delete(directory.resolve("b.csv"));
+        Path wide = writeFile(directory.resolve("b.parquet"), "id", List.of(DataType.BIGINT), createRow(1L << 40));
+        assertLoadFails(directory, "b.parquet\": column \"id\": integer out of range");
+        Files.write(wide, Arrays.copyOf(Files.readAllBytes(wide), 100));
+        assertLoadFails(directory, "truncated");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "id,full_name,weight,day\n1,\"Zoë, \"\"Z\"\"\",1234.5,2026-02-01\n2,,,",
+        "\uFEFFID;Full Name;Weight;Day;\r\n1;\"Zoë, \"\"Z\"\"\";1234.5;2026-02-01;\r\n;;;;\r\n\r\n2;;;;\r\n",
+        "Shipments\r\rday\tweight\tfull_name\tid\r2026-02-01\t1234.5\tZoë, \"Z\"\t1\r\t\t\t2\r",
+        "sep=|\n\"id\"|\"full_name\"|\"weight\"|\"day\"\n1 | Zoë, \"Z\" | 1234.5 | 2026-02-01\n\"2\"|\"\"|\"\"|\"\"\n"
+    })
+    void readsCsvAsPeopleSaveIt(String content) throws Exception {
+        assertThat(runLoad(writeCsv(content, UTF_8), "--create").output()).contains("weight numeric(18,1)");
+        assertThat(query("SELECT id, full_name, weight::numeric(8,2), day FROM t ORDER BY id")).isEqualTo(EXPECTED_ROWS);
+        execute("DROP TABLE t", CREATE_TABLE);
+        assertThat(runLoad(writeCsv("\uFEFF" + content.replace("\uFEFF", ""), UTF_16LE)).exitStatus()).isZero();
+        assertThat(query("SELECT * FROM t ORDER BY id")).isEqualTo(EXPECTED_ROWS);
+    }
+
+    @Test
+    void asksForAnOptionWhereCsvIsAmbiguous() throws Exception {
+        execute(CREATE_TABLE);
+        Path path = writeCsv("1;Zoë, \"Z\";1.234,5;01.02.2026\n2;NA;NA;NA\n", ISO_8859_1);
+        List<String> options = new ArrayList<>();
+        for (String option : List.of("--no-header", "--encoding windows-1252", "--date-order dmy", "--decimal-comma")) {
+            assertLoadFails(path, option, options.toArray(String[]::new));
+            options.addAll(List.of(option.split(" ")));
+        }
+        options.add("--null=NA");
+        assertThat(runLoad(path, options.toArray(String[]::new)).exitStatus()).isZero();
+        assertThat(query("SELECT * FROM t ORDER BY id")).isEqualTo(EXPECTED_ROWS);
+    }
+
+    @Test
+    void namesTheLineAndColumnOfACsvError() throws Exception {
+        execute(CREATE_TABLE);
+        String start = "id,full_name\n\n1,\"two\nlines\"\n";
+        assertLoadFails(writeCsv(start + "x,a\n", UTF_8), "line 5, column id");
+        assertLoadFails(writeCsv(start + "2\n", UTF_8), "line 5: it has no field for column \"full_name\"");
+        assertLoadFails(writeCsv(start + "2,a,b\n", UTF_8), "line 5: it has 3 fields, and the header has 2");
+        assertLoadFails(writeCsv(start + "2,\"open\n3,b\n", UTF_8), "line 5: a quoted field is not closed");
+        assertLoadFails(writeCsv("", UTF_8), "it is empty");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
+    }
+
+    private Path writeCsv(String content, Charset charset) throws IOException {
+        return Files.writeString(directory.resolve("input.csv"), content, charset);
+    }
+
+    private void assertLoadFails(Path path, String expectedText, String... options) {
+        ProcessResult result = runLoad(path, options);
+        assertThat(result.output()).contains(expectedText);
+        assertThat(result.exitStatus()).isOne();
+    }
+
+    private ProcessResult runLoad(Path path, String... options) {
+        List<String> arguments = new ArrayList<>(List.of("load", "--url", cluster.getSqlUrl(1), "--table", schemaName + ".t", path.toString()));
+        arguments.addAll(List.of(options));
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output, true);
+        int exitStatus = NyalaCommand.createCommandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
+        return new ProcessResult(exitStatus, output.toString());
+    }
+}
