@@ -1,6 +1,5 @@
 package io.nyala.storage;
 
-import io.nyala.storage.maintenance.Maintenance;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
@@ -15,6 +14,7 @@ import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.maintenance.Maintenance;
 import io.nyala.storage.transfer.FileDownloader;
 import io.nyala.storage.transfer.FileReplicator;
 import io.nyala.storage.transfer.Peers;
@@ -43,14 +43,14 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final ReplicaServer server;
     private final FileReplicator replicator;
     private final RemoteFileCache cache;
- private final Maintenance maintenance;
+    private final Maintenance maintenance;
 
     private StorageService(StorageConfig config, Peers peers) throws IOException {
         this.peers = peers;
         directory = new ReplicaDirectory(config.dataDirectory());
         server = new ReplicaServer(config, peers, directory, blockingExecutor);
         replicator = new FileReplicator(peers, directory, server);
- maintenance = new Maintenance(config, peers, directory, server, blockingExecutor);
+        maintenance = new Maintenance(config, peers, directory, server, blockingExecutor);
         cache = new RemoteFileCache(
                 new FileDownloader(peers, directory),
                 opener,
@@ -65,7 +65,7 @@ public final class StorageService implements FileStore, AutoCloseable {
             throws IOException {
         StorageService service = new StorageService(config, new Peers(transport, membership, metadata));
         service.server.registerHandlers(service.maintenance::reportReplica);
- service.maintenance.start(service);
+        service.maintenance.start(service);
         new ImportServer(config.importDirectory(), service.peers, service.directory, service.fileExecutor)
                 .registerHandlers(service.blockingExecutor);
         return service;
@@ -80,7 +80,7 @@ public final class StorageService implements FileStore, AutoCloseable {
     public OpenFile openLocalFile(DataFile file) {
         return opener.openFile(getLocalPath(file.fileId()), FileIdentity.of(file), error -> {
             maintenance.reportReplica(file.fileId());
- return new ReplicaFailureException(peers.getLocalName(), file.fileId(), error);
+            return new ReplicaFailureException(peers.getLocalName(), file.fileId(), error);
         });
     }
 
@@ -124,10 +124,12 @@ public final class StorageService implements FileStore, AutoCloseable {
         return fileExecutor;
     }
 
-    public StorageStatistics getStatistics() { return maintenance.getStatistics(); }
+    public StorageStatistics getStatistics() {
+        return maintenance.getStatistics();
+    }
 
-@Override
- public void close() {
+    @Override
+    public void close() {
         blockingExecutor.shutdownNow();
         fileExecutor.shutdownNow();
     }

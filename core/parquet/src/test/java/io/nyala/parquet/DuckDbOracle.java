@@ -50,18 +50,17 @@ final class DuckDbOracle {
     }
 
     private static String formatAsText(String operand, DataType type) {
-        String template =
-                switch (type.kind()) {
-                    case ARRAY -> "list_transform(%s, lambda x: " + formatAsText("x", type.getElementType()) + ")";
-                    case REAL, DOUBLE -> "%s::DOUBLE";
-                    case BYTEA -> "hex(%s)";
-                    case DATE -> "(%s - DATE '1970-01-01')";
-                    case TIME, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(%s)";
-                    case INTERVAL ->
-                        "(12 * year(%1$s) + month(%1$s)) || ' ' || day(%1$s) || ' ' || (hour(%1$s) * 3600000000"
-                                + " + minute(%1$s) * 60000000 + microsecond(%1$s))";
-                    default -> "%s";
-                };
+        String template = switch (type.kind()) {
+            case ARRAY -> "list_transform(%s, lambda x: " + formatAsText("x", type.getElementType()) + ")";
+            case REAL, DOUBLE -> "%s::DOUBLE";
+            case BYTEA -> "hex(%s)";
+            case DATE -> "(%s - DATE '1970-01-01')";
+            case TIME, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(%s)";
+            case INTERVAL ->
+                "(12 * year(%1$s) + month(%1$s)) || ' ' || day(%1$s) || ' ' || (hour(%1$s) * 3600000000"
+                        + " + minute(%1$s) * 60000000 + microsecond(%1$s))";
+            default -> "%s";
+        };
         return "(" + template.formatted(operand) + (type.kind() == TypeKind.ARRAY ? ")" : ")::VARCHAR");
     }
 
@@ -81,7 +80,9 @@ final class DuckDbOracle {
             case BYTEA -> ByteString.fromHex(text);
             case TEXT, JSON, UUID -> text;
             case INTERVAL -> {
-                long[] parts = Arrays.stream(text.split(" ")).mapToLong(Long::parseLong).toArray();
+                long[] parts = Arrays.stream(text.split(" "))
+                        .mapToLong(Long::parseLong)
+                        .toArray();
                 yield new Interval((int) parts[0], (int) parts[1], parts[2]);
             }
             default -> Long.valueOf(text);

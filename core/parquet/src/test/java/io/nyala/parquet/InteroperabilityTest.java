@@ -80,7 +80,9 @@ class InteroperabilityTest {
                 .toList();
         assertThat(DuckDbOracle.readRows(path, columns))
                 .isEqualTo(rows.stream()
-                        .map(row -> columns.stream().map(column -> row.get(column.chunkIndex())).toList())
+                        .map(row -> columns.stream()
+                                .map(column -> row.get(column.chunkIndex()))
+                                .toList())
                         .toList());
         verifyStatistics(input);
     }
@@ -102,7 +104,9 @@ class InteroperabilityTest {
 
     static List<Path> listFiles(Path root) throws IOException {
         try (Stream<Path> paths = Files.walk(root)) {
-            return paths.filter(path -> path.toString().endsWith(".parquet")).sorted().toList();
+            return paths.filter(path -> path.toString().endsWith(".parquet"))
+                    .sorted()
+                    .toList();
         }
     }
 
@@ -128,7 +132,9 @@ class InteroperabilityTest {
                 BoundsVerifier verifier = new BoundsVerifier(reader, column.getType(), input, rowGroup);
                 BatchFileReader batches = new BatchFileReader(input, List.of(rowGroup), List.of(reader));
                 for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
-                    assertThat(verifier.verifyRows(batch.getColumn(0).toFlat())).as(column.name()).isTrue();
+                    assertThat(verifier.verifyRows(batch.getColumn(0).toFlat()))
+                            .as(column.name())
+                            .isTrue();
                 }
             }
         }

@@ -53,12 +53,16 @@ class ReaderFuzzTest {
             try {
                 readEverything(new MemoryInput(content));
             } catch (NyalaException e) {
-                assertThat(e.getSqlState()).as("seed %d", seed).isIn(SqlState.DATA_CORRUPTED, SqlState.FEATURE_NOT_SUPPORTED);
+                assertThat(e.getSqlState())
+                        .as("seed %d", seed)
+                        .isIn(SqlState.DATA_CORRUPTED, SqlState.FEATURE_NOT_SUPPORTED);
                 errorCount++;
             } catch (RuntimeException | OutOfMemoryError e) {
                 throw new AssertionError("seed " + seed + ": " + e + " at " + Arrays.asList(e.getStackTrace()), e);
             }
-            assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes).as("seed %d", seed).isLessThan(MAX_ALLOCATED_BYTES);
+            assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes)
+                    .as("seed %d", seed)
+                    .isLessThan(MAX_ALLOCATED_BYTES);
         }
         assertThat(errorCount).isBetween(CASE_COUNT / 10, CASE_COUNT - CASE_COUNT / 20);
     }
@@ -82,7 +86,9 @@ class ReaderFuzzTest {
                 case 1 -> content[index] = (byte) random.nextInt();
                 case 2 -> Arrays.fill(content, index, index + 1 + random.nextInt(4), (byte) 0xFF);
                 case 3 -> Arrays.fill(content, index, index + 1 + random.nextInt(8), (byte) 0);
-                default -> System.arraycopy(original, random.nextInt(content.length - 12), content, index, 1 + random.nextInt(11));
+                default ->
+                    System.arraycopy(
+                            original, random.nextInt(content.length - 12), content, index, 1 + random.nextInt(11));
             }
         }
         return random.nextInt(200) == 0 ? Arrays.copyOf(content, random.nextInt(content.length)) : content;
@@ -97,12 +103,15 @@ class ReaderFuzzTest {
                 assertThat(reader.readPageBounds(input, rowGroup)).isNotNull();
                 int rowCount = Math.min(rowGroup.rowCount(), MAX_ROW_COUNT);
                 reader.openRowGroup(input, rowGroup, false);
-                Vector values = reader.readRows(0, RowRanges.getSequence(rowCount), rowCount).toFlat();
+                Vector values = reader.readRows(0, RowRanges.getSequence(rowCount), rowCount)
+                        .toFlat();
                 for (int row = 0; row < rowCount; row++) {
                     values.getValue(column.getType(), row);
                 }
                 reader.openRowGroup(input, rowGroup, false);
-                assertThat(reader.readRows(rowCount / 4, new int[] {rowCount / 2}, 1).size()).isOne();
+                assertThat(reader.readRows(rowCount / 4, new int[] {rowCount / 2}, 1)
+                                .size())
+                        .isOne();
             }
         }
     }

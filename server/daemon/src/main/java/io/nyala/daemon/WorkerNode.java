@@ -54,7 +54,7 @@ final class WorkerNode implements Node {
     private final ExecutionEngine engine;
     private final Coordinator coordinator;
     private final StorageService storage;
- private final QueryMetrics queryMetrics = new QueryMetrics();
+    private final QueryMetrics queryMetrics = new QueryMetrics();
     private final CountDownLatch metadataLoaded = new CountDownLatch(1);
     private volatile Instant metadataAppliedAt = Instant.EPOCH;
     private volatile @Nullable PgServer sqlServer;
@@ -193,7 +193,7 @@ final class WorkerNode implements Node {
         metrics.addGauge(
                 "nyala_query_memory_limit_bytes", "The setting query-memory", (double) engine.getMemoryLimitBytes());
         queryMetrics.addTo(metrics);
- StorageMetrics.addTo(metrics, storage.getStatistics());
+        StorageMetrics.addTo(metrics, storage.getStatistics());
     }
 
     /** Ends client sessions as they become idle, and then waits for the fragments of other coordinators. */

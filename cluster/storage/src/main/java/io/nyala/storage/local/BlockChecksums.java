@@ -1,9 +1,9 @@
 package io.nyala.storage.local;
 
-import java.util.function.LongConsumer;
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
     private static final int HEADER_BYTES = 16;
 
     /** Reads all of input, and tells readListener the size of each read beforehand. */
- public static BlockChecksums computeChecksums(ChannelInput input, LongConsumer readListener) throws IOException {
+    public static BlockChecksums computeChecksums(ChannelInput input, LongConsumer readListener) throws IOException {
         long sizeBytes = input.getSizeBytes();
         int[] blockChecksums = new int[getBlockCount(sizeBytes)];
         byte[] buffer = new byte[(int) Math.min(sizeBytes, READ_BYTES)];
@@ -27,7 +27,7 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
         for (long position = 0; position < sizeBytes; position += READ_BYTES) {
             int length = (int) Math.min(READ_BYTES, sizeBytes - position);
             readListener.accept(length);
- input.readBytes(position, buffer, length);
+            input.readBytes(position, buffer, length);
             fileChecksum.update(buffer, 0, length);
             for (int offset = 0; offset < length; offset += BLOCK_BYTES) {
                 blockChecksums[(int) ((position + offset) / BLOCK_BYTES)] =

@@ -1,10 +1,10 @@
 package io.nyala.storage.local;
 
-import java.util.function.LongConsumer;
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,9 +19,11 @@ public final class ChecksumFiles {
 
     private ChecksumFiles() {}
 
-    public static BlockChecksums computeChecksums(Path dataPath) throws IOException { return computeChecksums(dataPath, _ -> {}); }
+    public static BlockChecksums computeChecksums(Path dataPath) throws IOException {
+        return computeChecksums(dataPath, _ -> {});
+    }
 
-static BlockChecksums computeChecksums(Path dataPath, LongConsumer readListener) throws IOException {
+    static BlockChecksums computeChecksums(Path dataPath, LongConsumer readListener) throws IOException {
         try (ChannelInput input = new ChannelInput(dataPath)) {
             return BlockChecksums.computeChecksums(input, readListener);
         }

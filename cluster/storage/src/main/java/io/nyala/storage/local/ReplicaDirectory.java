@@ -1,6 +1,5 @@
 package io.nyala.storage.local;
 
-import java.util.function.LongConsumer;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
 /**
@@ -99,10 +99,11 @@ public final class ReplicaDirectory {
     }
 
     /** Reads the whole replica, if there is one. readListener receives the size of each read, and may throttle. */
-public boolean hasIntactCopy(FileIdentity file, LongConsumer readListener) {
+    public boolean hasIntactCopy(FileIdentity file, LongConsumer readListener) {
         try {
             Path path = getPath(file.fileId());
-            BlockChecksums checksums = containsFile(file.fileId()) ? ChecksumFiles.computeChecksums(path, readListener) : null;
+            BlockChecksums checksums =
+                    containsFile(file.fileId()) ? ChecksumFiles.computeChecksums(path, readListener) : null;
             if (checksums == null || !checksums.matchesFile(file)) {
                 return false;
             }
@@ -115,11 +116,15 @@ public boolean hasIntactCopy(FileIdentity file, LongConsumer readListener) {
         }
     }
 
-    public synchronized boolean containsWrite(long writeId) { return fileIdsByWriteId.containsKey(writeId); }
+    public synchronized boolean containsWrite(long writeId) {
+        return fileIdsByWriteId.containsKey(writeId);
+    }
 
-public synchronized long getFileCount() { return fileIdsByWriteId.values().stream().mapToLong(LongSet::size).sum(); }
+    public synchronized long getFileCount() {
+        return fileIdsByWriteId.values().stream().mapToLong(LongSet::size).sum();
+    }
 
-public synchronized long[] listFileIds(long writeId) {
+    public synchronized long[] listFileIds(long writeId) {
         LongSet fileIds = fileIdsByWriteId.get(writeId);
         return fileIds == null ? new long[0] : fileIds.toLongArray();
     }

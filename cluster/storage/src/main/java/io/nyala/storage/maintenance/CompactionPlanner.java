@@ -83,8 +83,13 @@ final class CompactionPlanner {
         List<DataFile> group = new ArrayList<>();
         long rowCount = 0;
         long sizeBytes = 0;
-        for (DataFile file : files.stream().sorted(Comparator.comparingLong(DataFile::fileId)).toList()) {
-            if (group.isEmpty() || group.size() == MAX_FILE_COUNT || rowCount + file.rowCount() > MAX_ROW_COUNT || sizeBytes + file.sizeBytes() > MAX_SIZE_BYTES) {
+        for (DataFile file : files.stream()
+                .sorted(Comparator.comparingLong(DataFile::fileId))
+                .toList()) {
+            if (group.isEmpty()
+                    || group.size() == MAX_FILE_COUNT
+                    || rowCount + file.rowCount() > MAX_ROW_COUNT
+                    || sizeBytes + file.sizeBytes() > MAX_SIZE_BYTES) {
                 group = new ArrayList<>();
                 groups.add(group);
                 rowCount = 0;
@@ -94,6 +99,8 @@ final class CompactionPlanner {
             rowCount += file.rowCount();
             sizeBytes += file.sizeBytes();
         }
-        return groups.stream().filter(candidate -> candidate.size() >= MIN_FILE_COUNT).toList();
+        return groups.stream()
+                .filter(candidate -> candidate.size() >= MIN_FILE_COUNT)
+                .toList();
     }
 }

@@ -39,19 +39,21 @@ final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
     private final Peers peers;
- private final LongAdder mergedFileCount;
+    private final LongAdder mergedFileCount;
     private final FileStore store;
     private final CompactionPlanner planner = new CompactionPlanner();
 
     Compactor(Peers peers, FileStore store, LongAdder mergedFileCount) {
- this.mergedFileCount = mergedFileCount;
+        this.mergedFileCount = mergedFileCount;
         this.peers = peers;
         this.store = store;
     }
 
     void runRound() {
         List<WorkerInfo> workers = peers.membership().getView().getAvailableWorkers();
-        List<TableMetadata> tables = peers.metadata().getSnapshot().getTables()
+        List<TableMetadata> tables = peers.metadata()
+                .getSnapshot()
+                .getTables()
                 .filter(table -> !workers.isEmpty()
                         && workers.get(table.getId() % workers.size()).name().equals(peers.getLocalName()))
                 .toList();
@@ -60,7 +62,11 @@ final class Compactor {
             try {
                 snapshot.findTable(merge.tableId()).ifPresent(table -> mergeFiles(snapshot, table, merge.files()));
             } catch (NyalaException e) {
-                LOG.info("Could not merge {} files of table {}: {}", merge.files().size(), merge.tableId(), e.getMessage());
+                LOG.info(
+                        "Could not merge {} files of table {}: {}",
+                        merge.files().size(),
+                        merge.tableId(),
+                        e.getMessage());
             }
         }
     }
@@ -77,7 +83,10 @@ final class Compactor {
         }
         List<Long> fileIds = files.stream().map(DataFile::fileId).toList();
         peers.metadata()
-                .commitChanges(List.of(new Change.ReplaceFiles(table.getId(), fileIds, List.of(merged))), List.of(writeId), true);
+                .commitChanges(
+                        List.of(new Change.ReplaceFiles(table.getId(), fileIds, List.of(merged))),
+                        List.of(writeId),
+                        true);
         mergedFileCount.add(files.size());
     }
 
@@ -88,7 +97,8 @@ final class Compactor {
         PendingFile output = new PendingFile(store.createTemporaryPath(), columns);
         try {
             for (DataFile file : files) {
-                List<String> holderNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames();
+                List<String> holderNames =
+                        snapshot.getReplicaSet(file.replicaSetId()).workerNames();
                 try (OpenFile input = holderNames.contains(peers.getLocalName())
                         ? store.openLocalFile(file)
                         : Futures.awaitResult(store.openRemoteFile(file, holderNames))) {
@@ -117,11 +127,13 @@ final class Compactor {
         for (Column column : columns) {
             String name = mapping.findName(column.id());
             if (name != null) {
-                FileColumn source = Objects.requireNonNull(input.footer().schema().findColumn(name));
+                FileColumn source =
+                        Objects.requireNonNull(input.footer().schema().findColumn(name));
                 readers.add(new ColumnReader((FileColumn.Supported) source, column.type()));
             }
         }
-        BatchFileReader batches = new BatchFileReader(input.input(), input.footer().rowGroups(), readers);
+        BatchFileReader batches =
+                new BatchFileReader(input.input(), input.footer().rowGroups(), readers);
         for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
             Vector[] vectors = new Vector[columns.size()];
             for (int index = 0, readerIndex = 0; index < vectors.length; index++) {

@@ -68,7 +68,11 @@ final class FileDeleter {
         // The record may be a replay from before a restart, since when this worker may have rejoined the set.
         MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
         for (DataFile file : FileLists.findFiles(snapshot, IntSet.of(setId), directory::containsFile)) {
-            if (peers.metadata().getSnapshot().getReplicaSet(setId).workerNames().contains(peers.getLocalName())) {
+            if (peers.metadata()
+                    .getSnapshot()
+                    .getReplicaSet(setId)
+                    .workerNames()
+                    .contains(peers.getLocalName())) {
                 return;
             }
             deleteFile(file.fileId());

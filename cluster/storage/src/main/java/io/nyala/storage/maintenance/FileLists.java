@@ -27,7 +27,9 @@ final class FileLists {
     }
 
     static List<Manifest> listManifests(MetadataSnapshot snapshot) {
-        return snapshot.getTables().flatMap(table -> table.getManifests().stream()).toList();
+        return snapshot.getTables()
+                .flatMap(table -> table.getManifests().stream())
+                .toList();
     }
 
     static List<DataFile> findFiles(MetadataSnapshot snapshot, IntSet setIds, LongPredicate fileIdFilter) {

@@ -1,6 +1,5 @@
 package io.nyala.storage.maintenance;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.StorageConfig;
 import io.nyala.storage.StorageStatistics;
@@ -11,6 +10,7 @@ import io.nyala.storage.transfer.Throttle;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +47,11 @@ public final class Maintenance {
 
     /** @param executor starts a thread per task; shutting it down ends the loops */
     public Maintenance(
-            StorageConfig config, Peers peers, ReplicaDirectory directory, ReplicaServer server, ExecutorService executor) {
+            StorageConfig config,
+            Peers peers,
+            ReplicaDirectory directory,
+            ReplicaServer server,
+            ExecutorService executor) {
         this.config = config;
         this.peers = peers;
         this.directory = directory;
@@ -64,8 +68,8 @@ public final class Maintenance {
                 deleter.submitDeletion(deletion);
             }
         });
-        Duration firstScrubDelay =
-                BinaryOperator.<Duration>minBy(Comparator.naturalOrder()).apply(config.scrubInterval(), MAX_FIRST_SCRUB_DELAY);
+        Duration firstScrubDelay = BinaryOperator.<Duration>minBy(Comparator.naturalOrder())
+                .apply(config.scrubInterval(), MAX_FIRST_SCRUB_DELAY);
         startLoop("restoration", Duration.ZERO, RESTORE_PAUSE, restorer::restoreReplicas);
         startLoop("inventory", Duration.ZERO, INVENTORY_INTERVAL, () -> {
             auditor.takeInventory();
@@ -74,7 +78,11 @@ public final class Maintenance {
         });
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
         startLoop("repair", MOVE_INTERVAL, MOVE_INTERVAL, mover::moveReplicaSets);
-        startLoop("compaction", config.compactionDelay(), config.compactionDelay(), new Compactor(peers, store, mergedFileCount)::runRound);
+        startLoop(
+                "compaction",
+                config.compactionDelay(),
+                config.compactionDelay(),
+                new Compactor(peers, store, mergedFileCount)::runRound);
     }
 
     /** Does not block. Verifies this worker's replica of the file, and replaces it if it is bad. */

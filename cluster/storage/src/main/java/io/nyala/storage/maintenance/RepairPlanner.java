@@ -26,7 +26,9 @@ final class RepairPlanner {
     /** @param workerNames the set's workers after the move */
     record Move(ReplicaSet set, List<String> workerNames) {
         List<String> getAddedNames() {
-            return workerNames.stream().filter(name -> !set.workerNames().contains(name)).toList();
+            return workerNames.stream()
+                    .filter(name -> !set.workerNames().contains(name))
+                    .toList();
         }
     }
 
@@ -55,9 +57,13 @@ final class RepairPlanner {
                 continue;
             }
             List<String> keptNames = set.workerNames().stream()
-                    .filter(name -> !isLost(view, name, nowNanos) && snapshot.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
+                    .filter(name -> !isLost(view, name, nowNanos)
+                            && snapshot.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
                     .toList();
-            if (keptNames.size() < Math.max(ReplicaPlacement.REPLICA_COUNT, set.workerNames().size())
+            if (keptNames.size()
+                            < Math.max(
+                                    ReplicaPlacement.REPLICA_COUNT,
+                                    set.workerNames().size())
                     && isLeader(snapshot, view, set.workerNames())) {
                 placement = placement == null ? new ReplicaPlacement(view, snapshot) : placement;
                 List<String> workerNames = chooseMembers(snapshot, view, placement, set, keptNames, failedNames);
@@ -84,7 +90,8 @@ final class RepairPlanner {
         boolean mayBalance = !workers.isEmpty()
                 && workers.getFirst().name().equals(localName)
                 && workers.stream().allMatch(WorkerInfo::isAvailable);
-        Optional<Move> move = mayBalance ? findBalancingMove(snapshot, view, workers, setSizes.get()) : Optional.empty();
+        Optional<Move> move =
+                mayBalance ? findBalancingMove(snapshot, view, workers, setSizes.get()) : Optional.empty();
         nextBalanceNanos = move.isPresent() ? nowNanos : nowNanos + repairDelayNanos;
         return move;
     }
@@ -118,20 +125,30 @@ final class RepairPlanner {
         Map<String, Long> bytesByWorker = new TreeMap<>();
         workers.forEach(worker -> bytesByWorker.put(worker.name(), 0L));
         for (ReplicaSet set : snapshot.getReplicaSets()) {
-            set.workerNames().forEach(name -> bytesByWorker.computeIfPresent(name, (_, sum) -> sum + bytesBySetId.get(set.id())));
+            set.workerNames()
+                    .forEach(
+                            name -> bytesByWorker.computeIfPresent(name, (_, sum) -> sum + bytesBySetId.get(set.id())));
         }
-        double meanBytes = bytesByWorker.values().stream().mapToLong(Long::longValue).average().orElseThrow();
-        Map.Entry<String, Long> target = bytesByWorker.entrySet().stream().min(Map.Entry.comparingByValue()).orElseThrow();
+        double meanBytes = bytesByWorker.values().stream()
+                .mapToLong(Long::longValue)
+                .average()
+                .orElseThrow();
+        Map.Entry<String, Long> target = bytesByWorker.entrySet().stream()
+                .min(Map.Entry.comparingByValue())
+                .orElseThrow();
         Move bestMove = null;
         double bestGain = 0;
-        for (ReplicaSet set : target.getValue() < BALANCE_THRESHOLD * meanBytes ? snapshot.getReplicaSets() : List.<ReplicaSet>of()) {
-            if (set.workerNames().contains(target.getKey()) || !bytesByWorker.keySet().containsAll(set.workerNames())) {
+        for (ReplicaSet set :
+                target.getValue() < BALANCE_THRESHOLD * meanBytes ? snapshot.getReplicaSets() : List.<ReplicaSet>of()) {
+            if (set.workerNames().contains(target.getKey())
+                    || !bytesByWorker.keySet().containsAll(set.workerNames())) {
                 continue;
             }
             for (String sourceName : set.workerNames()) {
                 long setBytes = bytesBySetId.get(set.id());
                 // Positive only if the two volumes end up clearly closer, so that no set moves back and forth.
-                double gain = setBytes * (bytesByWorker.getOrDefault(sourceName, 0L) - target.getValue() - 1.5 * setBytes);
+                double gain =
+                        setBytes * (bytesByWorker.getOrDefault(sourceName, 0L) - target.getValue() - 1.5 * setBytes);
                 List<String> workerNames = set.workerNames().stream()
                         .map(name -> name.equals(sourceName) ? target.getKey() : name)
                         .sorted()

@@ -55,7 +55,8 @@ final class ReplicaRestorer {
 
     /** Waits for a report or for the time to retry earlier failures, and handles all pending files. */
     void restoreReplicas() throws InterruptedException {
-        boolean hasReport = reports.tryAcquire(pendingFileIds.isEmpty() ? Long.MAX_VALUE : retrySeconds, TimeUnit.SECONDS);
+        boolean hasReport =
+                reports.tryAcquire(pendingFileIds.isEmpty() ? Long.MAX_VALUE : retrySeconds, TimeUnit.SECONDS);
         retrySeconds = hasReport ? 1 : Math.min(2 * retrySeconds, MAX_RETRY_SECONDS);
         reports.drainPermits();
         Set<Long> fileIds = new HashSet<>(pendingFileIds);
@@ -69,9 +70,16 @@ final class ReplicaRestorer {
                 .flatMap(List::stream)
                 .toList();
         if (!errors.isEmpty()) {
-            LOG.error("Could not restore {} of {} replicas; will retry. First error: {}", errors.size(), files.size(), errors.getFirst());
+            LOG.error(
+                    "Could not restore {} of {} replicas; will retry. First error: {}",
+                    errors.size(),
+                    files.size(),
+                    errors.getFirst());
         } else if (!files.isEmpty()) {
-            LOG.warn("Restored {} missing or damaged replicas, such as {}", files.size(), ReplicaDirectory.getFileName(files.getFirst().fileId()));
+            LOG.warn(
+                    "Restored {} missing or damaged replicas, such as {}",
+                    files.size(),
+                    ReplicaDirectory.getFileName(files.getFirst().fileId()));
         }
     }
 

@@ -55,7 +55,11 @@ final class ReplicaSetMover {
                 runMove(move);
             } catch (NyalaException e) {
                 setFailureNanos.put(move.set().id(), System.nanoTime());
-                LOG.warn("Could not move replica set {} to {}; will retry: {}", move.set().workerNames(), move.workerNames(), e.getMessage());
+                LOG.warn(
+                        "Could not move replica set {} to {}; will retry: {}",
+                        move.set().workerNames(),
+                        move.workerNames(),
+                        e.getMessage());
             }
         }
     }
@@ -68,7 +72,8 @@ final class ReplicaSetMover {
         MembershipView view = peers.membership().getView();
         List<Move> moves = new ArrayList<>(planner.planRepairs(snapshot, view, workerFailureNanos.keySet(), nowNanos));
         if (moves.isEmpty() && workerFailureNanos.isEmpty() && setFailureNanos.isEmpty()) {
-            planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos).ifPresent(moves::add);
+            planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos)
+                    .ifPresent(moves::add);
         }
         return moves.stream()
                 .filter(move -> !setFailureNanos.containsKey(move.set().id()))
@@ -98,7 +103,11 @@ final class ReplicaSetMover {
                 Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), move.workerNames());
                 peers.metadata().commitChanges(List.of(update), List.of(), true);
                 movedSetCount.increment();
-                LOG.info("Moved {} files from workers {} to {}", copiedFileIds.size(), set.workerNames(), move.workerNames());
+                LOG.info(
+                        "Moved {} files from workers {} to {}",
+                        copiedFileIds.size(),
+                        set.workerNames(),
+                        move.workerNames());
                 return;
             } catch (NyalaException e) {
                 if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_COMMIT_ATTEMPTS) {
@@ -110,13 +119,15 @@ final class ReplicaSetMover {
 
     /** A file without a readable replica fails the move, but only after the other files have been copied. */
     private void copyFiles(List<DataFile> files, String targetName, List<String> memberNames) {
-        List<String> sourceNames = memberNames.stream().filter(name -> !name.equals(targetName)).toList();
+        List<String> sourceNames =
+                memberNames.stream().filter(name -> !name.equals(targetName)).toList();
         List<NyalaException> sourceErrors;
         try {
             sourceErrors = files.stream()
                     .map(FileIdentity::of)
                     .gather(Gatherers.windowFixed(BATCH_FILE_COUNT))
-                    .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> copyBatch(batch, targetName, sourceNames)))
+                    .gather(Gatherers.mapConcurrent(
+                            CONCURRENT_BATCH_COUNT, batch -> copyBatch(batch, targetName, sourceNames)))
                     .flatMap(List::stream)
                     .toList();
         } catch (NyalaException e) {

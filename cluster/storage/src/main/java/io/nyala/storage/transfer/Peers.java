@@ -1,15 +1,15 @@
 package io.nyala.storage.transfer;
 
-import io.nyala.common.Futures;
-import io.nyala.metadata.MetadataSnapshot;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;

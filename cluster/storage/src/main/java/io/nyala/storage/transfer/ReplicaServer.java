@@ -1,6 +1,5 @@
 package io.nyala.storage.transfer;
 
-import io.nyala.storage.ReplicaFailureException;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
@@ -8,6 +7,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.FileIds;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.rpc.InboundMessage;
+import io.nyala.storage.ReplicaFailureException;
 import io.nyala.storage.StorageConfig;
 import io.nyala.storage.StorageErrors;
 import io.nyala.storage.local.ChecksumFiles;
@@ -153,11 +153,15 @@ public final class ReplicaServer {
 
     private void copyFile(FileIdentity file, CopyRequest request) throws IOException {
         Throttle throttle = request.getIsRepair() ? repairThrottle : Throttle.UNLIMITED;
-        if (!request.getIsRepair()) { checkFreeSpace(0); }
-        if (directory.hasIntactCopy(file, throttle::acquireBytes)) { DurableFiles.syncPath(directory.getPath(file.fileId())); return; }
+        if (!request.getIsRepair()) {
+            checkFreeSpace(0);
+        }
+        if (directory.hasIntactCopy(file, throttle::acquireBytes)) {
+            DurableFiles.syncPath(directory.getPath(file.fileId()));
+            return;
+        }
         checkFreeSpace(file.sizeBytes());
-        Download download = downloader.downloadFile(
-                file, request.getSourceNamesList(), throttle);
+        Download download = downloader.downloadFile(file, request.getSourceNamesList(), throttle);
         try {
             DurableFiles.syncPath(download.path());
             directory.installFile(file.fileId(), download.path());

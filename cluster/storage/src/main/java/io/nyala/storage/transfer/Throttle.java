@@ -24,11 +24,17 @@ public final class Throttle {
         synchronized (this) {
             long nowNanos = System.nanoTime();
             waitNanos = Math.max(0, nextFreeNanos - nowNanos);
-            nextFreeNanos = nowNanos + waitNanos + (long) (Math.max(byteCount, FILE_OVERHEAD_BYTES) * 1e9 / bytesPerSecond);
+            nextFreeNanos =
+                    nowNanos + waitNanos + (long) (Math.max(byteCount, FILE_OVERHEAD_BYTES) * 1e9 / bytesPerSecond);
         }
-        if (waitNanos > 0) { sleepFor(Duration.ofNanos(waitNanos)); } }
+        if (waitNanos > 0) {
+            sleepFor(Duration.ofNanos(waitNanos));
+        }
+    }
 
-static void sleepFor(Duration duration) { try { Thread.sleep(duration);
+    static void sleepFor(Duration duration) {
+        try {
+            Thread.sleep(duration);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new NyalaException(SqlState.ADMIN_SHUTDOWN, "the worker is stopping", e);

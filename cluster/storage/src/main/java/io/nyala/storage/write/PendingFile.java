@@ -36,9 +36,15 @@ public final class PendingFile {
         return path;
     }
 
-    public void writeBatch(Batch batch) throws IOException { writer.writeBatch(batch); rowCount += batch.rowCount(); }
+    public void writeBatch(Batch batch) throws IOException {
+        writer.writeBatch(batch);
+        rowCount += batch.rowCount();
+    }
 
-void writeRowGroup(List<Batch> batches) throws IOException { for (Batch batch : batches) { writeBatch(batch); }
+    void writeRowGroup(List<Batch> batches) throws IOException {
+        for (Batch batch : batches) {
+            writeBatch(batch);
+        }
         writer.flushRowGroup();
     }
 

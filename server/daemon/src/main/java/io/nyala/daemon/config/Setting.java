@@ -196,8 +196,13 @@ public record Setting<T>(
             "2g",
             EnumSet.of(WORKER),
             "The disk space for copies of other workers' files, such as those of small joined tables.");
-    public static final Setting<Long> DISK_RESERVE = define("disk-reserve", "SIZE", ValueParsers::parseSize, "128m", EnumSet.of(WORKER),
- "The free disk space below which this worker accepts no new replicas.");
+    public static final Setting<Long> DISK_RESERVE = define(
+            "disk-reserve",
+            "SIZE",
+            ValueParsers::parseSize,
+            "128m",
+            EnumSet.of(WORKER),
+            "The free disk space below which this worker accepts no new replicas.");
     public static final Setting<Duration> REPAIR_DELAY = define(
             "repair-delay",
             "DURATION",

@@ -21,12 +21,14 @@ class ImportFilesTest extends ClientTestBase {
 
     @BeforeEach
     void createTable() throws SQLException {
-        execute("CREATE TABLE readings (id bigint NOT NULL, note varchar(5), day date, site text) PARTITIONED BY (day, site)");
+        execute(
+                "CREATE TABLE readings (id bigint NOT NULL, note varchar(5), day date, site text) PARTITIONED BY (day, site)");
     }
 
     @Test
     void linksTheTreesOfAllWorkersAndAddsMissingReplicas() throws Exception {
-        Path shared = writeFile(getPath(0, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "one"));
+        Path shared = writeFile(
+                getPath(0, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "one"));
         Files.createDirectories(getPath(1, "t/day=2026-01-01/site=a%2Fb+c"));
         Files.copy(shared, getPath(1, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"));
         writeFile(
@@ -34,7 +36,12 @@ class ImportFilesTest extends ClientTestBase {
                 "extra,NOTE,Id",
                 List.of(DataType.DOUBLE, DataType.TEXT, DataType.SMALLINT),
                 createRow(0.5, null, 2L));
-        writeFile(getPath(2, "t/day=2026-01-03/0.parquet"), "id,site", ID_AND_NOTE, createRow(3L, "x"), createRow(4L, "x"));
+        writeFile(
+                getPath(2, "t/day=2026-01-03/0.parquet"),
+                "id,site",
+                ID_AND_NOTE,
+                createRow(3L, "x"),
+                createRow(4L, "x"));
         writeFile(getPath(2, "t/day=2026-01-04/site=x/empty.parquet"), "id,note", ID_AND_NOTE);
         Files.writeString(getPath(2, "t/_SUCCESS"), "");
 
@@ -43,7 +50,11 @@ class ImportFilesTest extends ClientTestBase {
         assertThat(Files.getAttribute(shared, "unix:nlink")).isEqualTo(2);
         Files.delete(shared);
         assertThat(query("SELECT * FROM readings ORDER BY id"))
-                .containsExactly("1|one|2026-01-01|a/b+c", "2|null|2026-01-02|null", "3|null|2026-01-03|x", "4|null|2026-01-03|x");
+                .containsExactly(
+                        "1|one|2026-01-01|a/b+c",
+                        "2|null|2026-01-02|null",
+                        "3|null|2026-01-03|x",
+                        "4|null|2026-01-03|x");
         assertThat(query("SELECT replica_count FROM system.files WHERE schema_name = '" + schemaName + "'"))
                 .containsExactly("3", "3", "3");
     }
@@ -55,7 +66,11 @@ class ImportFilesTest extends ClientTestBase {
         assertImportFails("null", "23502").hasMessageContaining("null" + partition);
         writeFile(getPath(0, "long" + partition), "id,note", ID_AND_NOTE, createRow(1L, "longer"));
         assertImportFails("long", "22001");
-        writeFile(getPath(0, "bytes" + partition), "id,note", List.of(DataType.INTEGER, DataType.BYTEA), createRow(1L, ByteString.fromHex("ff")));
+        writeFile(
+                getPath(0, "bytes" + partition),
+                "id,note",
+                List.of(DataType.INTEGER, DataType.BYTEA),
+                createRow(1L, ByteString.fromHex("ff")));
         assertImportFails("bytes", "22021");
         writeFile(getPath(0, "type" + partition), "id", List.of(DataType.DOUBLE), createRow(1.5));
         assertImportFails("type", "42804");
@@ -78,16 +93,23 @@ class ImportFilesTest extends ClientTestBase {
 
     @Test
     void refusesAFileWhoseStatisticsWouldHideARow() throws Exception {
-        Path path = writeFile(getPath(0, "t/day=2026-01-01/site=a/0"), "id,note", ID_AND_NOTE, createRow(1L, "aaa"), createRow(2L, "yyy"));
+        Path path = writeFile(
+                getPath(0, "t/day=2026-01-01/site=a/0"),
+                "id,note",
+                ID_AND_NOTE,
+                createRow(1L, "aaa"),
+                createRow(2L, "yyy"));
         String content = Files.readString(path, ISO_8859_1);
         int dataEnd = content.indexOf("yyy") + 3;
-        Files.writeString(path, content.substring(0, dataEnd) + content.substring(dataEnd).replace("yyy", "bbb"), ISO_8859_1);
+        Files.writeString(
+                path, content.substring(0, dataEnd) + content.substring(dataEnd).replace("yyy", "bbb"), ISO_8859_1);
         assertImportFails("t", "XX001").hasMessageContaining("statistics of column \"note\"");
     }
 
     @Test
     void readsNothingOutsideTheImportDirectory(@TempDir Path outside) throws Exception {
-        Path file = writeFile(outside.resolve("day=2026-01-01/site=a/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
+        Path file = writeFile(
+                outside.resolve("day=2026-01-01/site=a/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
         Files.createDirectories(getPath(0, "t"));
         Files.createSymbolicLink(getPath(0, "link"), outside);
         Files.createSymbolicLink(getPath(0, "t/0.parquet"), file);
@@ -98,10 +120,13 @@ class ImportFilesTest extends ClientTestBase {
     }
 
     private AbstractThrowableAssert<?, ? extends Throwable> assertImportFails(String path, String expectedSqlState) {
-        return assertFails("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/" + path + "'", expectedSqlState);
+        return assertFails(
+                "ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/" + path + "'", expectedSqlState);
     }
 
     private Path getPath(int workerIndex, String path) {
-        return cluster.getImportDirectory(cluster.getWorkerNames().get(workerIndex)).resolve(schemaName).resolve(path);
+        return cluster.getImportDirectory(cluster.getWorkerNames().get(workerIndex))
+                .resolve(schemaName)
+                .resolve(path);
     }
 }

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 class LoadCommandTest extends ClientTestBase {
-    private static final String CREATE_TABLE = "CREATE TABLE t (id integer, full_name text, weight numeric(8,2), day date)";
+    private static final String CREATE_TABLE =
+            "CREATE TABLE t (id integer, full_name text, weight numeric(8,2), day date)";
     private static final List<String> EXPECTED_ROWS = List.of("1|Zoë, \"Z\"|1234.50|2026-02-01", "2|null|null|null");
 
     @TempDir
@@ -34,25 +35,46 @@ class LoadCommandTest extends ClientTestBase {
 
     @Test
     void createsAPartitionedTableFromFilesThatDiffer() throws Exception {
-        writeFile(directory.resolve("day=2026-01-01/a.parquet"), "ID,tags", List.of(DataType.INTEGER, DataType.ofArray(DataType.TEXT)), createRow(1L, Arrays.asList("a", null)));
-        writeFile(directory.resolve("day=2026-01-02/b.parquet"), "weight,id", List.of(DataType.REAL, DataType.BIGINT), createRow(0.5, 5_000_000_000L));
+        writeFile(
+                directory.resolve("day=2026-01-01/a.parquet"),
+                "ID,tags",
+                List.of(DataType.INTEGER, DataType.ofArray(DataType.TEXT)),
+                createRow(1L, Arrays.asList("a", null)));
+        writeFile(
+                directory.resolve("day=2026-01-02/b.parquet"),
+                "weight,id",
+                List.of(DataType.REAL, DataType.BIGINT),
+                createRow(0.5, 5_000_000_000L));
         Files.writeString(directory.resolve("day=2026-01-02/c.csv"), "id,weight\n3,1.5\n");
 
         assertThat(runLoad(directory, "--create", "--label", "it's").output())
-                .contains("(id bigint, tags text[], weight real, day date) PARTITIONED BY (day)", "Loaded 3 rows from 3 files");
+                .contains(
+                        "(id bigint, tags text[], weight real, day date) PARTITIONED BY (day)",
+                        "Loaded 3 rows from 3 files");
         assertThat(runLoad(directory, "--create", "--label", "it's").output()).contains("Nothing loaded");
         assertThat(query("SELECT * FROM t ORDER BY id"))
-                .containsExactly("1|{a,NULL}|null|2026-01-01", "3|null|1.5|2026-01-02", "5000000000|null|0.5|2026-01-02");
+                .containsExactly(
+                        "1|{a,NULL}|null|2026-01-01", "3|null|1.5|2026-01-02", "5000000000|null|0.5|2026-01-02");
     }
 
     @Test
     void convertsValuesAndSplitsOneFileIntoPartitions() throws Exception {
         execute(CREATE_TABLE + " PARTITIONED BY (day)");
-        Path path = writeFile(directory.resolve("a.parquet"), "id,weight,day", List.of(DataType.BIGINT, DataType.DOUBLE, DataType.TEXT), createRow(1L, 0.25, "2026-01-01"), createRow(2L, null, "2026-01-02"));
+        Path path = writeFile(
+                directory.resolve("a.parquet"),
+                "id,weight,day",
+                List.of(DataType.BIGINT, DataType.DOUBLE, DataType.TEXT),
+                createRow(1L, 0.25, "2026-01-01"),
+                createRow(2L, null, "2026-01-02"));
         try (InputStream input = Files.newInputStream(path)) {
-            assertThat(connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t FROM STDIN (FORMAT parquet)", input)).isEqualTo(2);
+            assertThat(connection
+                            .unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyIn("COPY t FROM STDIN (FORMAT parquet)", input))
+                    .isEqualTo(2);
         }
-        assertThat(query("SELECT * FROM t ORDER BY id")).containsExactly("1|null|0.25|2026-01-01", "2|null|null|2026-01-02");
+        assertThat(query("SELECT * FROM t ORDER BY id"))
+                .containsExactly("1|null|0.25|2026-01-01", "2|null|null|2026-01-02");
         assertThat(query("SHOW PARTITIONS t")).hasSize(2);
     }
 
@@ -73,17 +95,21 @@ class LoadCommandTest extends ClientTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "id,full_name,weight,day\n1,\"Zoë, \"\"Z\"\"\",1234.5,2026-02-01\n2,,,",
-        "\uFEFFID;Full Name;Weight;Day;\r\n1;\"Zoë, \"\"Z\"\"\";1234.5;2026-02-01;\r\n;;;;\r\n\r\n2;;;;\r\n",
-        "Shipments\r\rday\tweight\tfull_name\tid\r2026-02-01\t1234.5\tZoë, \"Z\"\t1\r\t\t\t2\r",
-        "sep=|\n\"id\"|\"full_name\"|\"weight\"|\"day\"\n1 | Zoë, \"Z\" | 1234.5 | 2026-02-01\n\"2\"|\"\"|\"\"|\"\"\n"
-    })
+    @ValueSource(
+            strings = {
+                "id,full_name,weight,day\n1,\"Zoë, \"\"Z\"\"\",1234.5,2026-02-01\n2,,,",
+                "\uFEFFID;Full Name;Weight;Day;\r\n1;\"Zoë, \"\"Z\"\"\";1234.5;2026-02-01;\r\n;;;;\r\n\r\n2;;;;\r\n",
+                "Shipments\r\rday\tweight\tfull_name\tid\r2026-02-01\t1234.5\tZoë, \"Z\"\t1\r\t\t\t2\r",
+                "sep=|\n\"id\"|\"full_name\"|\"weight\"|\"day\"\n1 | Zoë, \"Z\" | 1234.5 | 2026-02-01\n\"2\"|\"\"|\"\"|\"\"\n"
+            })
     void readsCsvAsPeopleSaveIt(String content) throws Exception {
         assertThat(runLoad(writeCsv(content, UTF_8), "--create").output()).contains("weight numeric(18,1)");
-        assertThat(query("SELECT id, full_name, weight::numeric(8,2), day FROM t ORDER BY id")).isEqualTo(EXPECTED_ROWS);
+        assertThat(query("SELECT id, full_name, weight::numeric(8,2), day FROM t ORDER BY id"))
+                .isEqualTo(EXPECTED_ROWS);
         execute("DROP TABLE t", CREATE_TABLE);
-        assertThat(runLoad(writeCsv("\uFEFF" + content.replace("\uFEFF", ""), UTF_16LE)).exitStatus()).isZero();
+        assertThat(runLoad(writeCsv("\uFEFF" + content.replace("\uFEFF", ""), UTF_16LE))
+                        .exitStatus())
+                .isZero();
         assertThat(query("SELECT * FROM t ORDER BY id")).isEqualTo(EXPECTED_ROWS);
     }
 
@@ -124,11 +150,15 @@ class LoadCommandTest extends ClientTestBase {
     }
 
     private ProcessResult runLoad(Path path, String... options) {
-        List<String> arguments = new ArrayList<>(List.of("load", "--url", cluster.getSqlUrl(1), "--table", schemaName + ".t", path.toString()));
+        List<String> arguments = new ArrayList<>(
+                List.of("load", "--url", cluster.getSqlUrl(1), "--table", schemaName + ".t", path.toString()));
         arguments.addAll(List.of(options));
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);
-        int exitStatus = NyalaCommand.createCommandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
+        int exitStatus = NyalaCommand.createCommandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(arguments.toArray(String[]::new));
         return new ProcessResult(exitStatus, output.toString());
     }
 }

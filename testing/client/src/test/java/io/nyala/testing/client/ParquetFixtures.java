@@ -17,7 +17,8 @@ final class ParquetFixtures {
     static Path writeFile(Path path, String names, List<DataType> types, Object[]... rows) throws IOException {
         Files.createDirectories(path.getParent());
         try (BatchFileWriter writer = new BatchFileWriter(path, List.of(names.split(",")), types)) {
-            writer.writeBatch(Batch.fromRows(types, Arrays.stream(rows).map(Arrays::asList).toList()));
+            writer.writeBatch(Batch.fromRows(
+                    types, Arrays.stream(rows).map(Arrays::asList).toList()));
             writer.finishFile();
         }
         return path;

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class ScanFilterTest extends ClientTestBase {
     private static final int ROW_COUNT = 300_000;
     private static final int CASE_COUNT = Integer.getInteger("nyala.scanFilterCount", 150);
-    private static final List<String> OPERATORS = List.of("=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM");
+    private static final List<String> OPERATORS =
+            List.of("=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM");
 
     /** The unfiltered count keeps the optimizer from moving the condition into the scan. */
     private static final String REFERENCE_QUERY = """
@@ -39,7 +40,7 @@ class ScanFilterTest extends ClientTestBase {
         execute(
                 "CREATE TABLE t (id integer, sparse bigint, ratio real, price numeric(9,2), label text, code text, is_late boolean, depot integer) PARTITIONED BY (depot)",
                 "INSERT INTO t SELECT i, CASE WHEN i / 20000 % 3 <> 0 AND i % 7 <> 0 THEN i END,"
-                        + " CASE WHEN i % 50000 = 7 THEN 'NaN' ELSE i / 8.0 - 100 END, i / 100.0,"
+                        + " CASE WHEN i % 50000 = 7 THEN 'NaN'::real ELSE i / 8.0 - 100 END, i / 100.0,"
                         + " repeat('é', 40) || (1000000 + i / 1000), nullif('c' || i % 13, 'c5'), i > 140000, i / 280000"
                         + " FROM generate_series(1, " + ROW_COUNT + ") AS i",
                 "ALTER TABLE t ALTER COLUMN ratio TYPE double precision",
@@ -54,7 +55,8 @@ class ScanFilterTest extends ClientTestBase {
                     .as(condition)
                     .isEqualTo(query(REFERENCE_QUERY.formatted(checksum, condition)));
         }
-        assertThat(String.join("\n", query("EXPLAIN ANALYZE SELECT max(label) FROM t WHERE id BETWEEN 200000 AND 200010")))
+        assertThat(String.join(
+                        "\n", query("EXPLAIN ANALYZE SELECT max(label) FROM t WHERE id BETWEEN 200000 AND 200010")))
                 .contains("rows pruned by statistics");
     }
 
@@ -65,12 +67,15 @@ class ScanFilterTest extends ClientTestBase {
         String literal = column.literal.apply(row);
         return switch (random.nextInt(depth == 0 ? 6 : 16)) {
             case 0 -> column.name + (random.nextBoolean() ? " IS NULL" : " IS NOT NULL");
-            case 1 -> "%s IN (%s, %s)".formatted(column.name, literal, random.nextBoolean() ? "NULL" : column.literal.apply(row / 2));
+            case 1 ->
+                "%s IN (%s, %s)"
+                        .formatted(column.name, literal, random.nextBoolean() ? "NULL" : column.literal.apply(row / 2));
             case 2 -> "%s BETWEEN %s AND %s".formatted(column.name, literal, column.literal.apply(row + 5000));
             case 3 -> "id % " + (2 + row % 50) + " = 1";
             case 4, 5 -> column.name + " " + OPERATORS.get(random.nextInt(OPERATORS.size())) + " " + literal;
             case 6 -> "NOT (" + createCondition(random, depth - 1) + ")";
-            case 7, 8, 9 -> "(" + createCondition(random, depth - 1) + " OR " + createCondition(random, depth - 1) + ")";
+            case 7, 8, 9 ->
+                "(" + createCondition(random, depth - 1) + " OR " + createCondition(random, depth - 1) + ")";
             default -> createCondition(random, depth - 1) + " AND " + createCondition(random, depth - 1);
         };
     }

@@ -71,8 +71,8 @@ class DamagedReplicaTest {
     @Test
     void aFileWithoutAnyIntactReplicaGivesAnErrorThatNamesIt() throws Exception {
         cluster.query("CREATE TABLE lost AS SELECT 1 AS id");
-        long fileId = Long.parseLong(
-                cluster.query("SELECT file_id FROM system.files WHERE table_name = 'lost'").getFirst());
+        long fileId = Long.parseLong(cluster.query("SELECT file_id FROM system.files WHERE table_name = 'lost'")
+                .getFirst());
         String fileName = "%016x.parquet".formatted(fileId);
         // While they are frozen, no worker can restore its copy from one that is not yet damaged.
         String[] workerNames = cluster.nodes().getWorkerNames().toArray(String[]::new);

@@ -35,7 +35,8 @@ class ReplicaLifecycleTest {
 
             cluster.nodes().killNodes(cluster.getName(2));
             cluster.query("INSERT INTO shipments VALUES (0, '', 99)");
-            assertThat(cluster.query("SELECT min(replica_count) FROM system.files")).containsExactly("2");
+            assertThat(cluster.query("SELECT min(replica_count) FROM system.files"))
+                    .containsExactly("2");
             cluster.nodes().startNodes(cluster.getName(2));
             cluster.waitUntilEveryFileHasLiveReplicas(3);
             cluster.waitUntilDiskMatchesMetadata(cluster.getName(2));
@@ -48,13 +49,17 @@ class ReplicaLifecycleTest {
             List<String> expectedSums = cluster.createShipments();
             String deadName = cluster.getName(3);
             cluster.nodes().killNodes(deadName);
-            waitUntil("no file names the dead worker", () -> cluster.listAssignedFiles(deadName).isEmpty());
+            waitUntil(
+                    "no file names the dead worker",
+                    () -> cluster.listAssignedFiles(deadName).isEmpty());
             cluster.waitUntilEveryFileHasLiveReplicas(3);
             assertThat(removeWorker(cluster, deadName)).isZero();
 
             cluster.nodes().addWorkers(1);
             String newName = cluster.getName(4);
-            waitUntil("the new worker holds replicas", () -> !cluster.listAssignedFiles(newName).isEmpty());
+            waitUntil(
+                    "the new worker holds replicas",
+                    () -> !cluster.listAssignedFiles(newName).isEmpty());
             cluster.waitUntilDiskMatchesMetadata(cluster.getName(0));
 
             assertThat(removeWorker(cluster, cluster.getName(1))).isZero();
@@ -78,12 +83,17 @@ class ReplicaLifecycleTest {
             cluster.query("ALTER TABLE events RENAME COLUMN old TO note");
             cluster.query("ALTER TABLE events ADD COLUMN old integer");
             cluster.query("INSERT INTO events VALUES (5000000000, 'c', 1, 7), (4, 'd', NULL, 8)");
-            waitUntil("each partition has one file", () -> cluster.query("SELECT count(*) FROM system.files").equals(List.of("2")));
-            assertThat(cluster.query("SELECT day, string_agg(concat(id, note, old), ' ' ORDER BY id) FROM events GROUP BY 1 ORDER BY 1"))
+            waitUntil(
+                    "each partition has one file",
+                    () -> cluster.query("SELECT count(*) FROM system.files").equals(List.of("2")));
+            assertThat(
+                            cluster.query(
+                                    "SELECT day, string_agg(concat(id, note, old), ' ' ORDER BY id) FROM events GROUP BY 1 ORDER BY 1"))
                     .containsExactly("1|1a 2a 3a 5000000000c7", "null|1b 2b 3b 4d8");
 
             LocalCluster.executeSql(connection, "BEGIN");
-            LocalCluster.executeSql(connection, "INSERT INTO events SELECT i, 'x', i, i FROM generate_series(1, 20) AS i");
+            LocalCluster.executeSql(
+                    connection, "INSERT INTO events SELECT i, 'x', i, i FROM generate_series(1, 20) AS i");
             LocalCluster.executeSql(connection, "ROLLBACK");
             cluster.query("ALTER TABLE events DROP PARTITION (day = 1)");
             cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
@@ -103,6 +113,7 @@ class ReplicaLifecycleTest {
     }
 
     private static int removeWorker(StorageCluster cluster, String name) {
-        return NyalaCommand.createCommandLine().execute("node", "remove", "--url", cluster.nodes().getSqlUrl(0), name);
+        return NyalaCommand.createCommandLine()
+                .execute("node", "remove", "--url", cluster.nodes().getSqlUrl(0), name);
     }
 }
