@@ -15,12 +15,6 @@ class ScanFilterTest extends ClientTestBase {
     private static final List<String> OPERATORS =
             List.of("=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM");
 
-    /** The unfiltered count keeps the optimizer from moving the condition into the scan. */
-    private static final String REFERENCE_QUERY = """
-            SELECT a, b, c FROM (
-                SELECT count(*) FILTER (WHERE %2$s), sum(%1$s) FILTER (WHERE %2$s), max(label) FILTER (WHERE %2$s), count(*) FROM t
-            ) AS sums (a, b, c, total) WHERE total > 0""";
-
     /** @param literal returns the column's value around a row number */
     private record TestColumn(String name, IntFunction<String> literal) {}
 
@@ -53,11 +47,19 @@ class ScanFilterTest extends ClientTestBase {
             String condition = createCondition(random, 2);
             assertThat(query("SELECT count(*), sum(%s), max(label) FROM t WHERE %s".formatted(checksum, condition)))
                     .as(condition)
-                    .isEqualTo(query(REFERENCE_QUERY.formatted(checksum, condition)));
+                    .isEqualTo(query(createReferenceQuery(checksum, condition)));
         }
         assertThat(String.join(
                         "\n", query("EXPLAIN ANALYZE SELECT max(label) FROM t WHERE id BETWEEN 200000 AND 200010")))
                 .contains("rows pruned by statistics");
+    }
+
+    /** The unfiltered count keeps the optimizer from moving the condition into the scan. */
+    private static String createReferenceQuery(String checksum, String condition) {
+        return """
+            SELECT a, b, c FROM (
+                SELECT count(*) FILTER (WHERE %2$s), sum(%1$s) FILTER (WHERE %2$s), max(label) FILTER (WHERE %2$s), count(*) FROM t
+            ) AS sums (a, b, c, total) WHERE total > 0""".formatted(checksum, condition);
     }
 
     private static String createCondition(Random random, int depth) {
