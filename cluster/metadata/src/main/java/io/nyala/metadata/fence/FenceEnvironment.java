@@ -20,6 +20,9 @@ public interface FenceEnvironment {
     /** Starts to catch up with some other worker, which may know a later witness set. */
     void catchUpFromAnyPeer();
 
+    /** Returns the number of known workers that have not been removed, dead ones included. */
+    long countWorkers();
+
     /** Whether the catalog is reachable, or this worker has not had the time to find out. */
     boolean mayReachCatalog();
 }

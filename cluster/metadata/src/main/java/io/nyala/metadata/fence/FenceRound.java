@@ -92,6 +92,9 @@ final class FenceRound {
         int pendingCount = names.size() - target.replyCount - target.failureCount;
         if (target.caughtUpCount >= WitnessSet.getReadQuorum(names)) {
             catchUp(target);
+        } else if (names.size() == 1 && environment.countWorkers() > 1) {
+            // One old disk could hide that a lone witness has been joined by others.
+            failPoll(target);
         } else if (target.replyCount == names.size() && catalogError == null && environment.mayReachCatalog()) {
             target.state = PollState.AWAITING_CATALOG;
             readCatalog();

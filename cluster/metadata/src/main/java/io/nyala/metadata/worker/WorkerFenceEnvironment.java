@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.FenceEnvironment;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.WitnessReply;
@@ -107,6 +108,13 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                     workers.get(Math.floorMod(nextPeerIndex++, workers.size())).name();
             pollWitness(name).thenCompose(reply -> catchUpFromWitness(name, reply.getPosition()));
         }
+    }
+
+    @Override
+    public long countWorkers() {
+        return membership.getView().getWorkers().stream()
+                .filter(worker -> getState().getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
+                .count();
     }
 
     @Override

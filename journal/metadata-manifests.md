@@ -1,0 +1,52 @@
+# Packed manifests and operation deltas
+
+**Problem.** Each of 250 workers must hold 12,000 tables and 2 million partitions, so that reads survive an outage of
+the catalog, in a process whose whole heap may be 250 MB. A change to a table of 100,000 partitions must cost the same
+as one to a small table. Other engines report the opposite: a small change that ships the whole table to every node.
+
+## Representation
+
+| Option | Why not, or why |
+|---|---|
+| An object and a path per partition | Estimated at several hundred bytes each, so 2 million would exceed the heap. Not built |
+| Fetch a table's metadata on first use | A table that was never queried is unreadable during an outage. Not built |
+| **Immutable columnar manifests, mapped from disk** | 15 B per file on the test table below, and no object per file |
+
+Each column stores the distance from its least value in 0 to 8 whole bytes. Bit packing would save at most 7 bits on
+each of 8 columns, and would cost a slower decoder in code that is usually cold. A replica set id stands for three
+worker names, so repairing a lost worker changes a few rows and no manifest.
+
+Table definitions are blobs too, decoded on demand behind a soft reference. Blobs are addressed by their hash, which is
+computed only when one is stored: most tail manifests are replaced before that.
+
+## Appending
+
+The first idea was to rewrite the table's last manifest for every new partition. A worker that replays 10,000 missed
+appends then re-encodes about 1,000 entries each time. Appends now go to a tail manifest of up to 64 entries, which is
+merged into its predecessor when full.
+
+| Applying one append to 100,000 partitions, thread CPU time, 10,000 in a row | First pass | Third pass |
+|---|---|---|
+| Rewrite the last manifest | 110 µs | 163 µs |
+| Tail of 64 | 24 µs | 11 µs |
+
+The price is that manifests are not sorted relative to each other. Time-ordered loads still give disjoint ranges.
+
+## Deltas
+
+A delta is the operation, and every node applies it with the same deterministic code, so manifests are never sent
+except for new files. That needs equal bytes on every node, which generated Protocol Buffers code does not promise, so
+stored structures use a small untagged encoding over its primitives. A one-file append is 65 B before the commit id
+and the frame. A column mapping that equals the current schema is sent as a flag; spelled out it is larger than the rest.
+
+Conflicts need no per-partition versions: an overwrite carries a fingerprint of the files that it saw in its partitions,
+and the catalog recomputes it. The cost is that a compaction in between also counts as a conflict.
+
+## Disk
+
+Applying a delta is one `write` to a log, and only witnesses fsync. A wrong first version gave each bulk change its own
+pack file, with two fsyncs on the apply thread of every worker. While 250 workers on one disk imported files, commits
+then went unconfirmed for 12 s. In the same run imports were fsyncing after every hard link, and manifests were hashed on
+virtual threads behind file work, so the share of each cause is unknown; all three were changed together.
+Checkpoints run in the background, at a random log size so that witnesses do not all write at once, and the size grows
+with the root so that total work stays linear.
