@@ -22,6 +22,7 @@ import io.nyala.optimizer.rule.RemoveUnusedSorts;
 import io.nyala.optimizer.rule.SimplifyExpressions;
 import io.nyala.optimizer.rule.SimplifyOuterJoins;
 import io.nyala.optimizer.rule.SplitDistinctAggregates;
+import io.nyala.optimizer.share.FilterSharedPlans;
 import io.nyala.optimizer.share.InlineSharedPlans;
 import io.nyala.optimizer.share.SeparateRepeatedPlans;
 import io.nyala.optimizer.share.ShareEqualSubplans;
@@ -112,6 +113,10 @@ public final class QueryPlanner {
         if (containsNode(Join.class)) {
             applyRule(OptionalRule.PUSH_PREDICATES, SimplifyOuterJoins::rewritePlan);
             applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
+            if (context.isEnabled(OptionalRule.PUSH_PREDICATES)) {
+                FilterSharedPlans.rewritePlans(
+                        plan, sharedPlans, root -> pushPredicates.apply(simplifyExpressions.apply(root)));
+            }
             applyRule(OptionalRule.INFER_PREDICATES, new InferPredicates(evaluationContext)::rewritePlan);
         }
         applyRule(RemoveUnusedSorts::rewritePlan);

@@ -91,6 +91,20 @@ final class JoinPlanningTest {
     }
 
     @Test
+    void evaluatesANondeterministicCommonTableOnceForTheRowsThatAnyReferenceKeeps() {
+        PlannedQuery query = planQuery("""
+                WITH t AS (SELECT day, sum(weight::float8) w FROM shipments GROUP BY 1)
+                SELECT * FROM t a, t b WHERE a.day = '2026-01-01' AND a.w > 1 AND b.day IN ('2026-01-08', '2026-01-09')""");
+
+        assertThat(query.scans())
+                .singleElement()
+                .satisfies(scan -> assertThat(scan.files()).hasSize(3));
+        assertThat(planQuery("WITH s AS (SELECT id FROM depots LIMIT 9) SELECT * FROM s a JOIN s b USING (id)")
+                        .scans())
+                .hasSize(1);
+    }
+
+    @Test
     void sharesEqualSubplansOnly() {
         String sql =
                 "WITH t AS (SELECT customer_id, sum(weight) w FROM shipments GROUP BY 1) SELECT * FROM t a, t b WHERE a.w = b.w";

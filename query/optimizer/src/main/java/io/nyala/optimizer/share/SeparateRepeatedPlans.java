@@ -14,7 +14,7 @@ import java.util.IdentityHashMap;
 
 /**
  * Turns the analyzer's plan into a tree. The analyzer puts one node object, under a Project, at each reference of a CTE.
- * A volatile one is shared, because it must be evaluated once; any other is copied, so that filters can specialize it.
+ * One that could give other rows when it runs again is shared. Any other is copied, so that filters can specialize it.
  */
 public final class SeparateRepeatedPlans {
     /** Nested CTEs that each use the previous one twice would otherwise expand exponentially. */
@@ -63,16 +63,19 @@ public final class SeparateRepeatedPlans {
     }
 
     private PlanNode createTemplate(PlanNode plan) {
-        boolean isVolatile = PlanProperties.isVolatile(plan);
-        if (!isVolatile && PlanTraversal.listNodes(plan).size() <= MAX_COPIED_NODE_COUNT) {
+        boolean isLarge = PlanTraversal.listNodes(plan).size() > MAX_COPIED_NODE_COUNT;
+        if (!isLarge && PlanProperties.isDeterministic(plan)) {
             return plan;
         }
         if (PlanProperties.isSelfContained(plan)) {
-            return SharedPlans.createScan(sharedPlans.addPlan(plan), plan.getOutputColumns());
+            return sharedPlans.sharePlan(plan);
         }
-        throw new NyalaException(
-                isVolatile ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.STATEMENT_TOO_COMPLEX,
-                "a WITH query that refers to an outer query cannot be used twice if it is "
-                        + (isVolatile ? "volatile" : "larger than " + MAX_COPIED_NODE_COUNT + " operators"));
+        if (isLarge || PlanProperties.isVolatile(plan)) {
+            throw new NyalaException(
+                    isLarge ? SqlState.STATEMENT_TOO_COMPLEX : SqlState.FEATURE_NOT_SUPPORTED,
+                    "a WITH query that refers to an outer query cannot be used twice if it is "
+                            + (isLarge ? "larger than " + MAX_COPIED_NODE_COUNT + " operators" : "volatile"));
+        }
+        return plan;
     }
 }

@@ -128,10 +128,13 @@ public final class DecorrelateSubqueries {
         }
         Column hasTrue = allocator.allocateColumn("has_true", DataType.BOOLEAN);
         Column hasNull = allocator.allocateColumn("has_null", DataType.BOOLEAN);
-        PlanNode nullRows = new Filter(right, new IsNull(comparison));
+        PlanNode rows = !PlanProperties.isDeterministic(right) && PlanProperties.isSelfContained(right)
+                ? sharedPlans.sharePlan(right)
+                : right;
+        PlanNode nullRows = new Filter(rows, new IsNull(comparison));
         PlanNode nullRowsCopy = ColumnRenamer.createForCopy(nullRows, allocator).renamePlan(nullRows);
         PlanNode marked = decorrelateExists(
-                decorrelateExists(left, new Filter(right, comparison), hasTrue), nullRowsCopy, hasNull);
+                decorrelateExists(left, new Filter(rows, comparison), hasTrue), nullRowsCopy, hasNull);
         Expression unknown = new And(List.of(hasNull, new Literal(null, DataType.BOOLEAN)));
         return Plans.appendColumns(marked, Map.of(mark, new Or(List.of(hasTrue, unknown))));
     }

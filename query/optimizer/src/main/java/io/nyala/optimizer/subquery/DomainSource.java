@@ -68,7 +68,7 @@ final class DomainSource {
      */
     private PlanNode stabilizeSource(PlanNode source) {
         if (PlanProperties.isSelfContained(source)) {
-            PlanNode scan = SharedPlans.createScan(sharedPlans.addPlan(source), source.getOutputColumns());
+            PlanNode scan = sharedPlans.sharePlan(source);
             outer = PlanTraversal.rewriteBottomUp(outer, node -> node == source ? scan : node);
             return scan;
         }

@@ -2,6 +2,7 @@ package io.nyala.optimizer.tree;
 
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
+import io.nyala.function.FunctionKind;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
@@ -24,6 +25,7 @@ import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.WindowCall;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +35,9 @@ public final class PlanProperties {
     /** Aggregates whose result depends on the order of their input. */
     private static final Set<String> ORDER_SENSITIVE_AGGREGATES =
             Set.of("array_agg", "string_agg", "json_agg", "json_object_agg");
+
+    /** Window functions with the same result for all rows that tie in the order. */
+    private static final Set<String> PEER_RANK_FUNCTIONS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
 
     private PlanProperties() {}
 
@@ -135,18 +140,28 @@ public final class PlanProperties {
 
     private static boolean dependsOnArrivalOrder(PlanNode node) {
         return switch (node) {
-            case Limit _, TopN _, Window _, RankFilter _ -> true;
+            case Limit _, TopN _, RankFilter _ -> true;
+            case Window window -> window.calls().stream().anyMatch(PlanProperties::dependsOnPeerOrder);
             case Aggregate aggregate ->
-                aggregate.calls().stream().anyMatch(call -> isOrderSensitive(call) || isRoundingSensitive(call));
+                aggregate.calls().stream()
+                        .anyMatch(call -> isOrderSensitive(call)
+                                || isSplitSensitive(call.name(), call.outputs().getFirst()));
             default -> false;
         };
     }
 
-    /** Floating-point addition is not associative, and sketches depend on how their input is split. */
-    private static boolean isRoundingSensitive(AggregateCall call) {
-        return call.name().startsWith("approx_")
-                || (call.outputs().getFirst().type().kind().isFloatingPoint()
-                        && !call.name().equals("min")
-                        && !call.name().equals("max"));
+    private static boolean dependsOnPeerOrder(WindowCall call) {
+        return !PEER_RANK_FUNCTIONS.contains(call.name())
+                && (FunctionRegistry.findKind(call.name()).orElseThrow() != FunctionKind.AGGREGATE
+                        || call.frame().unit() == WindowCall.FrameUnit.ROWS
+                        || ORDER_SENSITIVE_AGGREGATES.contains(call.name())
+                        || isSplitSensitive(call.name(), call.output()));
+    }
+
+    /** Floating-point addition is not associative, and sketches and any_value depend on how their input is split. */
+    private static boolean isSplitSensitive(String name, Column result) {
+        return name.startsWith("approx_")
+                || name.equals("any_value")
+                || (result.type().kind().isFloatingPoint() && !name.equals("min") && !name.equals("max"));
     }
 }

@@ -26,6 +26,11 @@ public final class SharedPlans {
         return plans.size() - 1;
     }
 
+    /** Adds plan, and returns a scan with the same outputs. */
+    public SharedScan sharePlan(PlanNode plan) {
+        return createScan(addPlan(plan), plan.getOutputColumns());
+    }
+
     public PlanNode getPlan(int sharedId) {
         return plans.get(sharedId);
     }
