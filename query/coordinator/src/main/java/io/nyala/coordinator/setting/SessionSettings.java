@@ -11,7 +11,10 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The values of one session's settings. Thread-safe, because functions read and set them during a query. */
 public final class SessionSettings {
     private static final int MAX_VALUE_LENGTH = 8192;
+    private static final int MAX_VALUE_COUNT = 200;
     private static final Set<Setting> REPORTED_SETTINGS = EnumSet.of(
             Setting.APPLICATION_NAME,
             Setting.CLIENT_ENCODING,
@@ -38,7 +42,7 @@ public final class SessionSettings {
             Pattern.compile("\\G\\s*(?:-c\\s*|--)([\\w.-]+)=((?:[^\\s\\\\]++|\\\\.)*+)\\s*");
 
     /** The values at one moment, which a rollback restores. localValues last until the end of the transaction. */
-    public record State(Map<Setting, String> sessionValues, Map<Setting, String> localValues) {}
+    public record State(Map<String, String> sessionValues, Map<String, String> localValues) {}
 
     private final Map<Setting, String> resetValues = new EnumMap<>(Setting.class);
     private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
@@ -60,14 +64,14 @@ public final class SessionSettings {
 
     public String getValue(Setting setting) {
         State current = state;
-        String localValue = current.localValues().get(setting);
+        String localValue = current.localValues().get(setting.getSqlName());
         if (localValue != null) {
             return localValue;
         }
         return switch (setting) {
             case TRANSACTION_ISOLATION -> getValue(Setting.DEFAULT_TRANSACTION_ISOLATION);
             case TRANSACTION_READ_ONLY -> getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY);
-            default -> current.sessionValues().getOrDefault(setting, getResetValue(setting));
+            default -> current.sessionValues().getOrDefault(setting.getSqlName(), getResetValue(setting));
         };
     }
 
@@ -115,14 +119,44 @@ public final class SessionSettings {
         if (text == null && setting == Setting.SESSION_AUTHORIZATION) {
             return;
         }
-        String value = parseValue(setting, text == null ? getResetValue(setting) : text);
-        Map<Setting, String> sessionValues = new HashMap<>(state.sessionValues());
-        Map<Setting, String> localValues = new HashMap<>(state.localValues());
-        localValues.remove(setting);
         boolean isTransactionMode =
                 setting == Setting.TRANSACTION_ISOLATION || setting == Setting.TRANSACTION_READ_ONLY;
-        (isLocal || isTransactionMode ? localValues : sessionValues).put(setting, value);
-        state = new State(Map.copyOf(sessionValues), Map.copyOf(localValues));
+        putValue(
+                setting.getSqlName(),
+                parseValue(setting, text == null ? getResetValue(setting) : text),
+                isLocal || isTransactionMode);
+    }
+
+    /** Whether name belongs to a setting that the user defines, which has a dot and holds any text. */
+    public static boolean isCustomName(String name) {
+        return name.indexOf('.') > 0;
+    }
+
+    /** Returns the value of a built-in setting, or of a custom one that has been set. */
+    public Optional<String> findValue(String name) {
+        String key = name.toLowerCase(Locale.ROOT);
+        State current = state;
+        return Setting.findByName(name)
+                .map(this::getValue)
+                .or(() -> Optional.ofNullable(current.localValues()
+                        .getOrDefault(key, current.sessionValues().get(key))));
+    }
+
+    /** Like findValue, but throws for an unknown name. */
+    public String getValue(String name) {
+        return findValue(name).orElseGet(() -> getValue(Setting.getByName(name)));
+    }
+
+    /** @param text null to make the value empty */
+    public synchronized void setCustomValue(String name, @Nullable String text, boolean isLocal) {
+        if (findValue(name).isEmpty()
+                && state.sessionValues().size() + state.localValues().size() >= MAX_VALUE_COUNT) {
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can change at most " + MAX_VALUE_COUNT + " parameters");
+        }
+        String value = Objects.requireNonNullElse(text, "");
+        checkLength(name, name + value);
+        putValue(name.toLowerCase(Locale.ROOT), value, isLocal);
     }
 
     public synchronized void resetAll() {
@@ -172,13 +206,24 @@ public final class SessionSettings {
         resetValues.put(setting, parseValue(setting, text));
     }
 
+    private void putValue(String name, String value, boolean isLocal) {
+        Map<String, String> sessionValues = new HashMap<>(state.sessionValues());
+        Map<String, String> localValues = new HashMap<>(state.localValues());
+        localValues.remove(name);
+        (isLocal ? localValues : sessionValues).put(name, value);
+        state = new State(Map.copyOf(sessionValues), Map.copyOf(localValues));
+    }
+
     private static String parseValue(Setting setting, String text) {
+        checkLength(setting.getSqlName(), text);
+        return setting.parseValue(text);
+    }
+
+    private static void checkLength(String name, String text) {
         if (text.length() > MAX_VALUE_LENGTH) {
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "value of parameter \"%s\" exceeds %d characters"
-                            .formatted(setting.getSqlName(), MAX_VALUE_LENGTH));
+                    "value of parameter \"%s\" exceeds %d characters".formatted(name, MAX_VALUE_LENGTH));
         }
-        return setting.parseValue(text);
     }
 }

@@ -59,6 +59,12 @@ public enum Setting {
             "Labels writes. A transaction that repeats a table's label commits nothing and sends a notice."),
     STATEMENT_TIMEOUT("statement_timeout", "0", DURATION, "Cancels a statement that runs longer. 0 means no timeout."),
     LOCK_TIMEOUT("lock_timeout", "0", DURATION, "Has no effect, because statements take no locks."),
+    WORK_MEM("work_mem", "4MB", TEXT, "Has no effect. The worker's query-memory limits a query."),
+    JIT("jit", "off", BOOLEAN, "Has no effect, because no code is generated."),
+    ROW_SECURITY("row_security", "on", BOOLEAN, "Has no effect, because there are no row policies."),
+    SYNCHRONOUS_COMMIT("synchronous_commit", "on", BOOLEAN, "Has no effect, because every commit is durable."),
+    IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
+            "idle_in_transaction_session_timeout", "0", ofFixedValue("0", "0"), "Accepts its default only."),
     SEARCH_PATH(
             "search_path",
             "\"$user\", public",
@@ -164,6 +170,10 @@ public enum Setting {
 
     public boolean isReadOnly() {
         return parser == READ_ONLY;
+    }
+
+    public boolean isDuration() {
+        return parser == DURATION;
     }
 
     String parseValue(String text) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.analyzer.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.session.Command;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** EXECUTE of a prepared statement. */
-final class ExecuteCommand implements Command {
+final class ExecuteCommand implements Explainable {
     private record Bound(Command command, StatementContext context) {}
 
     private final Statement.Execute execute;
@@ -57,6 +58,17 @@ final class ExecuteCommand implements Command {
     @Override
     public CommandResult execute(StatementContext context) {
         return requireNonNull(bound).command().execute(bound.context());
+    }
+
+    @Override
+    public StatementContext.Plan getPlan(StatementContext context) {
+        describeColumns(context);
+        return ExplainCommand.toExplainable(requireNonNull(bound).command()).getPlan(bound.context());
+    }
+
+    @Override
+    public AttemptProfile runProfiled(StatementContext context) {
+        return ExplainCommand.toExplainable(requireNonNull(bound).command()).runProfiled(bound.context());
     }
 
     private List<Literal> evaluateArguments(Scope scope, List<DataType> types) {

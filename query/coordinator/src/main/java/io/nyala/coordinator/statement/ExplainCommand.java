@@ -25,10 +25,14 @@ final class ExplainCommand implements Command {
 
     ExplainCommand(Statement.Explain explain) {
         isAnalyze = explain.isAnalyze();
-        if (!(Commands.createCommand(explain.statement()) instanceof Explainable command)) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "EXPLAIN supports queries and INSERT only");
+        explained = toExplainable(Commands.createCommand(explain.statement()));
+    }
+
+    static Explainable toExplainable(Command command) {
+        if (command instanceof Explainable explainable) {
+            return explainable;
         }
-        explained = command;
+        throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "EXPLAIN supports queries, INSERT and EXECUTE only");
     }
 
     @Override

@@ -18,6 +18,12 @@ final class SettingStatements {
     private SettingStatements() {}
 
     static CommandResult setVariable(Statement.SetVariable set, StatementContext context) {
+        if (SessionSettings.isCustomName(set.name())) {
+            context.getSession()
+                    .getSettings()
+                    .setCustomValue(set.name(), String.join(", ", set.values()), set.isLocal());
+            return CommandResult.ofTag("SET");
+        }
         Setting setting = Setting.getByName(set.name());
         Stream<String> values = set.values().stream()
                 .map(value -> setting == Setting.SEARCH_PATH ? SqlQuoting.quoteIdentifier(value) : value);
@@ -32,6 +38,8 @@ final class SettingStatements {
     static CommandResult resetVariable(Statement.ResetVariable reset, StatementContext context) {
         if (reset.name() == null) {
             context.getSession().getSettings().resetAll();
+        } else if (SessionSettings.isCustomName(reset.name())) {
+            context.getSession().getSettings().setCustomValue(reset.name(), null, false);
         } else {
             changeSetting(context, Setting.getByName(reset.name()), null, false);
         }

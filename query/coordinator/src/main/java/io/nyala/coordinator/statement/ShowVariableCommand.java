@@ -23,7 +23,7 @@ record ShowVariableCommand(Statement.ShowVariable show) implements Command {
     public CommandResult execute(StatementContext context) {
         SessionSettings settings = context.getSession().getSettings();
         List<List<String>> rows = show.name() != null
-                ? List.of(List.of(settings.getValue(Setting.getByName(show.name()))))
+                ? List.of(List.of(settings.getValue(show.name())))
                 : Arrays.stream(Setting.values())
                         .sorted(Comparator.comparing(Setting::getSqlName, String.CASE_INSENSITIVE_ORDER))
                         .map(setting ->
@@ -35,6 +35,9 @@ record ShowVariableCommand(Statement.ShowVariable show) implements Command {
     private List<ResultColumn> getColumns() {
         return show.name() == null
                 ? ResultColumn.ofText("name", "setting", "description")
-                : ResultColumn.ofText(Setting.getByName(show.name()).getSqlName());
+                : ResultColumn.ofText(
+                        SessionSettings.isCustomName(show.name())
+                                ? show.name()
+                                : Setting.getByName(show.name()).getSqlName());
     }
 }

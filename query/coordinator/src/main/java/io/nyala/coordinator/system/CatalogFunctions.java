@@ -11,10 +11,15 @@ import io.nyala.parser.Keywords;
 import io.nyala.vector.DataType;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that read the session or its snapshot. Their signatures are declared in the function registry. */
 record CatalogFunctions(CatalogView catalog) {
+    /** SET checks these against the roles or the transaction. */
+    private static final Set<Setting> STATEMENT_ONLY_SETTINGS =
+            Set.of(Setting.ROLE, Setting.TRANSACTION_ISOLATION, Setting.TRANSACTION_READ_ONLY);
+
     @Nullable
     Object invokeFunction(String name, List<Object> arguments) {
         if (name.equals("pg_has_role") || name.endsWith("_privilege")) {
@@ -112,27 +117,27 @@ record CatalogFunctions(CatalogView catalog) {
             case "pg_database_size" -> getDatabaseSize();
             case "current_setting" ->
                 Objects.equals(arguments.getLast(), true)
-                                && Setting.findByName(text).isEmpty()
+                                && settings.findValue(text).isEmpty()
                         ? null
-                        : settings.getValue(Setting.getByName(text));
-            case "set_config" ->
-                setValue(Setting.getByName(text), (String) arguments.get(1), Objects.equals(arguments.getLast(), true));
+                        : settings.getValue(text);
+            case "set_config" -> setValue(text, (String) arguments.get(1), Objects.equals(arguments.getLast(), true));
             case "cancel_query" ->
                 catalog.getEnvironment().history().cancelClusterQuery(text, catalog.getVisibleUserName());
             default -> throw createUnknownFunctionError(name);
         };
     }
 
-    private String setValue(Setting setting, @Nullable String text, boolean isLocal) {
-        if (setting == Setting.ROLE
-                || setting == Setting.TRANSACTION_ISOLATION
-                || setting == Setting.TRANSACTION_READ_ONLY) {
+    private String setValue(String name, @Nullable String text, boolean isLocal) {
+        SessionSettings settings = catalog.getEnvironment().settings();
+        if (SessionSettings.isCustomName(name)) {
+            settings.setCustomValue(name, text, isLocal);
+        } else if (STATEMENT_ONLY_SETTINGS.contains(Setting.getByName(name))) {
             throw new NyalaException(
-                    SqlState.CANT_CHANGE_RUNTIME_PARAMETER,
-                    "parameter \"" + setting.getSqlName() + "\" can be changed by SET only");
+                    SqlState.CANT_CHANGE_RUNTIME_PARAMETER, "parameter \"" + name + "\" can be changed by SET only");
+        } else {
+            settings.setValue(Setting.getByName(name), text, isLocal);
         }
-        catalog.getEnvironment().settings().setValue(setting, text, isLocal);
-        return catalog.getEnvironment().settings().getValue(setting);
+        return settings.getValue(name);
     }
 
     private List<String> getCurrentSchemas(boolean includesImplicit) {

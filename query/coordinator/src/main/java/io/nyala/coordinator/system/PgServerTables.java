@@ -103,8 +103,11 @@ final class PgServerTables {
                 .addColumns("name text", Setting::getSqlName)
                 .addLookups(
                         "setting text",
-                        (catalog, setting) ->
-                                catalog.getEnvironment().settings().getValue(setting))
+                        (catalog, setting) -> setting.isDuration()
+                                ? Long.toString(
+                                        catalog.getEnvironment().settings().getMillis(setting))
+                                : catalog.getEnvironment().settings().getValue(setting))
+                .addColumns("unit text", setting -> setting.isDuration() ? "ms" : null)
                 .addColumns("short_desc text", Setting::getDescription)
                 .addColumns("context text", setting -> setting.isReadOnly() ? "internal" : "user")
                 .addColumns("boot_val text", Setting::getDefaultValue)
@@ -115,7 +118,7 @@ final class PgServerTables {
                 .addConstants("vartype text", "string")
                 .addConstants("pending_restart bool", false)
                 .addNulls(
-                        "unit category extra_desc source min_val max_val sourcefile text, enumvals text[], sourceline int4");
+                        "category extra_desc source min_val max_val sourcefile text, enumvals text[], sourceline int4");
     }
 
     private static SystemTable<String> defineAccessMethods() {

@@ -173,6 +173,7 @@ class JdbcTest extends ClientTestBase {
 
             assertThat(query(session, "EXECUTE find (1)")).containsExactly("2");
             assertFails(session, "EXECUTE find", "42601");
+            assertThat(query(session, "EXPLAIN ANALYZE EXECUTE find (1)")).anyMatch(line -> line.contains("Scan"));
             execute("ALTER TABLE t ADD COLUMN b int");
             assertFails(session, "EXECUTE find (1)", "0A000");
             query(session, "DEALLOCATE find");

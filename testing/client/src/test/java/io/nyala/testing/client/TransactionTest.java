@@ -61,6 +61,17 @@ class TransactionTest extends ClientTestBase {
     }
 
     @Test
+    void customSettingsFollowTransactions() throws SQLException {
+        execute("SET report.region = 'north'", "BEGIN", "SELECT set_config('report.region', 'south', true)");
+        assertThat(query("SHOW report.region")).containsExactly("south");
+
+        execute("COMMIT");
+
+        assertThat(query("SELECT current_setting('Report.Region'), current_setting('report.absent', true)"))
+                .containsExactly("north|null");
+    }
+
+    @Test
     void failedBlockIgnoresStatementsUntilRollbackToSavepoint() throws SQLException {
         execute(
                 "BEGIN",
