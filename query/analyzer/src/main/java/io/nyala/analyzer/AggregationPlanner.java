@@ -94,7 +94,7 @@ final class AggregationPlanner {
     }
 
     /** An argument must not fail on a row that FILTER excludes, as in sum(1 / x) FILTER (WHERE x &lt;&gt; 0). */
-    private static Expression guardArgument(Expression argument, @Nullable Expression filter) {
+    static Expression guardArgument(Expression argument, @Nullable Expression filter) {
         return filter != null && FunctionRegistry.canFail(argument) && !FunctionRegistry.isVolatile(filter)
                 ? new Case(List.of(filter), List.of(argument), new Literal(null, argument.type()), argument.type())
                 : argument;

@@ -9,6 +9,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -21,25 +22,30 @@ import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanNode.Values;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Adds the plan nodes for the subqueries, set-returning functions and shared values of expressions. */
 final class DeferredPlanner {
+    private final Scope scope;
     private final Placeholders placeholders;
     private PlanNode plan;
 
-    private DeferredPlanner(Placeholders placeholders, PlanNode plan) {
-        this.placeholders = placeholders;
+    private DeferredPlanner(Scope scope, PlanNode plan) {
+        this.scope = scope;
+        this.placeholders = scope.state().getPlaceholders();
         this.plan = plan;
     }
 
     /** Returns input, extended so that expressions can be evaluated on its rows. */
     static PlanNode planDeferred(Scope scope, PlanNode input, List<Expression> expressions) {
-        Placeholders placeholders = scope.state().getPlaceholders();
-        if (!placeholders.hasPending()) {
+        if (!scope.state().getPlaceholders().hasPending()) {
             return input;
         }
-        DeferredPlanner planner = new DeferredPlanner(placeholders, input);
+        DeferredPlanner planner = new DeferredPlanner(scope, input);
         planner.planSetFunctions(expressions);
         expressions.forEach(expression -> planner.planExpression(expression, List.of()));
         return planner.plan;
@@ -110,33 +116,68 @@ final class DeferredPlanner {
         }
         placeholders.removePending(deferred);
         deferred.getOperands().forEach(operand -> planExpression(operand, guards));
-        plan = switch (deferred) {
-            case Deferred.Subquery subquery
-            when subquery.kind() == JoinKind.MARK ->
-                new DependentJoin(JoinKind.MARK, plan, subquery.plan(), subquery.condition(), column);
-            case Deferred.Subquery subquery ->
-                new DependentJoin(JoinKind.SINGLE, plan, subquery.plan(), buildGuard(subquery.plan(), guards), null);
-            case Deferred.SharedValue shared -> {
-                List<Column> outputs = new ArrayList<>(plan.getOutputColumns());
-                List<Expression> expressions = new ArrayList<>(outputs);
-                outputs.add(column);
-                expressions.add(shared.value());
-                yield new Project(plan, outputs, expressions);
-            }
+        switch (deferred) {
+            case Deferred.Subquery subquery -> planSubquery(subquery, combineGuards(guards));
+            case Deferred.SharedValue shared -> appendColumn(column, shared.value());
             case Deferred.SetFunctionCall call -> throw new IllegalStateException(call.name() + " was not planned");
-        };
+        }
     }
 
-    /** A subquery in a branch that a row does not take must not raise a cardinality violation for that row. */
-    private static Expression buildGuard(PlanNode subquery, List<Expression> guards) {
-        if (guards.isEmpty() || hasAtMostOneRow(subquery) || guards.stream().anyMatch(FunctionRegistry::isVolatile)) {
+    /**
+     * The join runs for every row, but must not fail for a row whose guard is false. Such a row passes NULL to the
+     * subquery's expressions that can fail, and matches nothing, so that it raises no cardinality violation.
+     */
+    private void planSubquery(Deferred.Subquery subquery, Expression guard) {
+        PlanNode right = guard == Literal.TRUE ? subquery.plan() : guardOuterReferences(subquery.plan(), guard);
+        plan = subquery.kind() == JoinKind.MARK
+                ? new DependentJoin(
+                        JoinKind.MARK,
+                        plan,
+                        right,
+                        subquery.condition(),
+                        subquery.outputs().getFirst())
+                : new DependentJoin(JoinKind.SINGLE, plan, right, hasAtMostOneRow(right) ? Literal.TRUE : guard, null);
+    }
+
+    private PlanNode guardOuterReferences(PlanNode subquery, Expression guard) {
+        Set<Column> inputColumns = Set.copyOf(plan.getOutputColumns());
+        Map<Column, Column> guardedColumns = new HashMap<>();
+        return PlanExpressions.rewriteExpressions(subquery, expression -> {
+            if (!FunctionRegistry.canFail(expression)) {
+                return expression;
+            }
+            for (Column column : Expressions.getColumns(expression)) {
+                if (inputColumns.contains(column) && !guardedColumns.containsKey(column)) {
+                    Column guardedColumn = scope.allocateColumn(column.name(), column.type());
+                    appendColumn(
+                            guardedColumn,
+                            new Case(List.of(guard), List.of(column), new Literal(null, column.type()), column.type()));
+                    guardedColumns.put(column, guardedColumn);
+                }
+            }
+            return Expressions.replaceColumns(expression, guardedColumns);
+        });
+    }
+
+    private void appendColumn(Column output, Expression value) {
+        List<Column> outputs = new ArrayList<>(plan.getOutputColumns());
+        List<Expression> expressions = new ArrayList<>(outputs);
+        outputs.add(output);
+        expressions.add(value);
+        plan = new Project(plan, outputs, expressions);
+    }
+
+    /** Returns TRUE if a guard is volatile, since a second evaluation could take another branch. */
+    private static Expression combineGuards(List<Expression> guards) {
+        if (guards.isEmpty() || guards.stream().anyMatch(FunctionRegistry::isVolatile)) {
             return Literal.TRUE;
         }
-        Expression guard = guards.getLast();
-        for (Expression outerGuard : guards.subList(0, guards.size() - 1).reversed()) {
-            guard = new Case(List.of(outerGuard), List.of(guard), Literal.FALSE, DataType.BOOLEAN);
-        }
-        return guard;
+        List<Expression> failures = guards.stream()
+                .<Expression>map(guard -> new Comparison(ComparisonOperator.DISTINCT, guard, Literal.TRUE))
+                .toList();
+        return guards.size() == 1
+                ? guards.getFirst()
+                : new Case(failures, Collections.nCopies(guards.size(), Literal.FALSE), Literal.TRUE, DataType.BOOLEAN);
     }
 
     private static boolean hasAtMostOneRow(PlanNode node) {

@@ -71,10 +71,14 @@ final class WindowPlanner {
 
     private WindowCall planCall(PendingWindow window, Column output) {
         PendingFrame frame = window.frame();
+        Expression filter = window.filter() == null ? null : rewriter.apply(window.filter());
         return new WindowCall(
                 window.call().name(),
-                window.call().arguments().stream().map(this::addColumn).toList(),
-                addOptionalColumn(window.filter()),
+                window.call().arguments().stream()
+                        .map(argument -> projection.addShared(
+                                AggregationPlanner.guardArgument(rewriter.apply(argument), filter)))
+                        .toList(),
+                projection.addOptional(filter),
                 new WindowCall.Frame(
                         frame.unit(),
                         new WindowCall.Bound(

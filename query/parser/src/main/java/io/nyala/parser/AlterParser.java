@@ -45,15 +45,14 @@ final class AlterParser {
             throw tokens.createSyntaxError();
         }
         tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
-        return switch (tokens.expectAny("add", "drop", "alter", "import", "compact")) {
+        return switch (tokens.expectAny("add", "drop", "alter", "import")) {
             case "add" -> parseAddColumn(tokens);
             case "drop" -> parseDrop(tokens);
             case "alter" -> parseAlterColumn(tokens);
-            case "import" -> {
+            default -> {
                 tokens.expectTokens("files", "from");
                 yield new AlterAction.ImportFiles(tokens.readText(Kind.STRING));
             }
-            default -> new AlterAction.Compact();
         };
     }
 

@@ -87,10 +87,6 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
             case AlterAction.DropPartition drop ->
                 PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
             case AlterAction.ImportFiles files -> importFiles(context, CatalogView.toTable(relation), files.path());
-            case AlterAction.Compact _ ->
-                throw new NyalaException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "COMPACT is not supported: small files are merged in the background");
         }
     }
 

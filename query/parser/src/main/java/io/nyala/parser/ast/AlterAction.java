@@ -28,7 +28,4 @@ public sealed interface AlterAction {
     record DropPartition(List<PartitionFilter> filters, boolean ifExists) implements AlterAction {}
 
     record ImportFiles(String path) implements AlterAction {}
-
-    /** ALTER TABLE t COMPACT. */
-    record Compact() implements AlterAction {}
 }

@@ -83,11 +83,22 @@ final class ExpressionGenerator {
                         + generateLeaf(ValueType.INTEGER) + " THEN " + operand.get() + " END";
             case 4, 5 ->
                 queries.canAddQuery() ? queries.generateScalarSubquery(type, getVisibleColumns()) : operand.get();
+            case 6 -> generateGuardedValue(operand);
             default ->
                 type == ValueType.BOOLEAN
                         ? generateCondition(depth - 1)
                         : fillTemplate(chooseTemplate(type), depth - 1);
         };
+    }
+
+    /** Returns a CASE whose inner condition fails on the rows that its outer condition excludes. */
+    private String generateGuardedValue(Supplier<String> result) {
+        String number = generateLeaf(ValueType.INTEGER);
+        String text = generateLeaf(ValueType.TEXT);
+        return choices.chooseFrom(
+                        "CASE WHEN " + number + " <> 0 THEN CASE WHEN 12 / " + number + " > 2",
+                        "CASE WHEN " + text + " ~ '^[0-9]+$' THEN CASE WHEN " + text + "::integer > 2")
+                + " THEN " + result.get() + " END ELSE " + result.get() + " END";
     }
 
     /** In a template, $i, $n, $f, $t, $d, $s, $b, $v and $a stand for operands of the types in the order of ValueType. */

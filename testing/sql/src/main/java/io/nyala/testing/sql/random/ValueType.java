@@ -20,7 +20,7 @@ enum ValueType {
     ARRAY("bigint[]");
 
     private static final List<String> WORDS =
-            List.of("", "a", "ab", "abc", "B", "b", "ba", "north", "north west", "é", "z%");
+            List.of("", "1", "42", "a", "ab", "abc", "B", "b", "ba", "north", "north west", "é", "z%");
 
     private final List<String> sqlNames;
 
