@@ -1,0 +1,182 @@
+package io.nyala.testing.fault.history;
+
+import io.nyala.testing.fault.history.Event.Call;
+import io.nyala.testing.fault.history.Event.Outcome;
+import io.nyala.testing.fault.history.Event.RowGroup;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** One JDBC connection at a time, whose reads and writes are recorded in the history. Confined to one thread. */
+final class Client implements AutoCloseable {
+    private static final AtomicInteger SESSION_COUNT = new AtomicInteger();
+    private static final String COMPLETION_UNKNOWN = "40003";
+
+    private final HistoryFile history;
+    private final String schemaName;
+    private final Duration timeout;
+    private final int maxAttemptCount;
+    private @Nullable Connection connection;
+    private String coordinator = "";
+    private int session = SESSION_COUNT.incrementAndGet();
+    private long highestVersion;
+    private boolean hasWriteAfterLastRead;
+
+    Client(HistoryFile history, String schemaName, Duration timeout, int maxAttemptCount) {
+        this.history = history;
+        this.schemaName = schemaName;
+        this.timeout = timeout;
+        this.maxAttemptCount = maxAttemptCount;
+    }
+
+    boolean isConnected() {
+        return connection != null;
+    }
+
+    /**
+     * Replaces the connection, and returns false if endpoint does not accept one.
+     *
+     * @param isShuffleForced makes joins repartition both inputs
+     * @param isSessionCarried continues the session through min_metadata_version
+     */
+    boolean connectTo(Endpoint endpoint, boolean isShuffleForced, boolean isSessionCarried) {
+        close();
+        if (!isSessionCarried || hasWriteAfterLastRead) {
+            session = SESSION_COUNT.incrementAndGet();
+            highestVersion = 0;
+            hasWriteAfterLastRead = false;
+        }
+        try {
+            connection = endpoint.openConnection(timeout);
+            coordinator = endpoint.name();
+            executeSql("SET search_path = " + schemaName);
+            // Small tables then involve as many workers as large ones would.
+            executeSql("SET node_opening_micros = 0");
+            executeSql("SET max_query_attempts = " + maxAttemptCount);
+            executeSql("SET min_metadata_version = " + highestVersion);
+            if (isShuffleForced) {
+                executeSql("SET disabled_optimizer_rules = 'broadcast_joins'");
+            }
+            return true;
+        } catch (SQLException e) {
+            if (isStatementError(e) && e.getSQLState().matches("(22|42|28|3D)...")) {
+                throw new IllegalStateException("cannot configure a session on " + endpoint.name(), e);
+            }
+            close();
+            return false;
+        }
+    }
+
+    /** Returns whether the read succeeded. */
+    boolean runRead(List<Probe> probes, boolean isFinal) {
+        long startMillis = history.getElapsedMillis();
+        long version = -1;
+        String error = null;
+        Map<RowGroup, BitSet> idsByValues = new LinkedHashMap<>();
+        List<RowGroup> groups = new ArrayList<>();
+        try (Statement statement = Objects.requireNonNull(connection).createStatement();
+                ResultSet rows = statement.executeQuery(Probe.createQuery(probes))) {
+            while (rows.next()) {
+                if (rows.getString(1).equals(Probe.VERSION_LABEL)) {
+                    version = rows.getLong(3);
+                    continue;
+                }
+                RowGroup values = new RowGroup(Probe.valueOf(rows.getString(1)), rows.getLong(3), rows.getLong(4), "");
+                BitSet ids = idsByValues.computeIfAbsent(values, _ -> new BitSet());
+                if (ids.get(rows.getInt(2))) {
+                    groups.add(new RowGroup(values.probe(), values.rowCount(), values.sum(), rows.getString(2)));
+                }
+                ids.set(rows.getInt(2));
+            }
+            highestVersion = Math.max(highestVersion, version);
+            hasWriteAfterLastRead = false;
+        } catch (SQLException e) {
+            error = handleError(e);
+        }
+        idsByValues.forEach((values, ids) ->
+                groups.add(new RowGroup(values.probe(), values.rowCount(), values.sum(), WriteIds.formatRanges(ids))));
+        history.appendEvent(
+                new Event.Read(createCall(startMillis, error), probes, maxAttemptCount, isFinal, version, groups));
+        return error == null;
+    }
+
+    Outcome runWrite(WriteKind kind, int writeId, boolean isSync) {
+        List<String> statements = kind.createStatements(writeId);
+        long startMillis = history.getElapsedMillis();
+        Outcome outcome = Outcome.FAILED;
+        String error = null;
+        try {
+            executeSql("SET sync_mode = " + (isSync ? "on" : "off"));
+            executeSql("SET load_label = '%s'".formatted(kind == WriteKind.LOAD ? "load-" + writeId : ""));
+            for (String sql : statements.subList(0, statements.size() - 1)) {
+                executeSql(sql);
+            }
+            outcome = Outcome.UNKNOWN;
+            executeSql(statements.getLast());
+            outcome = Outcome.ACKNOWLEDGED;
+            hasWriteAfterLastRead = true;
+        } catch (SQLException e) {
+            if (isStatementError(e) && !COMPLETION_UNKNOWN.equals(e.getSQLState())) {
+                outcome = Outcome.FAILED;
+            }
+            error = handleError(e);
+        }
+        history.appendEvent(new Event.Write(createCall(startMillis, error), kind, writeId, isSync, outcome));
+        if (error != null && isConnected() && statements.size() > 1) {
+            try {
+                executeSql("ROLLBACK");
+            } catch (SQLException _) {
+                close();
+            }
+        }
+        return outcome;
+    }
+
+    void executeSql(String sql) throws SQLException {
+        try (Statement statement = Objects.requireNonNull(connection).createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    @Override
+    public void close() {
+        Connection closing = connection;
+        connection = null;
+        if (closing != null) {
+            try {
+                closing.abort(Runnable::run);
+            } catch (SQLException e) {
+                throw new IllegalStateException("cannot close the connection to " + coordinator, e);
+            }
+        }
+    }
+
+    private Call createCall(long startMillis, @Nullable String error) {
+        return new Call(session, coordinator, startMillis, history.getElapsedMillis(), error);
+    }
+
+    private String handleError(SQLException error) {
+        if (!isStatementError(error)) {
+            close();
+        }
+        return error.getSQLState() + " " + error.getMessage();
+    }
+
+    /** Returns true if the server ended the statement with an error and kept the session. */
+    private static boolean isStatementError(SQLException error) {
+        ServerErrorMessage message = error instanceof PSQLException cause ? cause.getServerErrorMessage() : null;
+        return message != null && "ERROR".equals(message.getSeverity());
+    }
+}

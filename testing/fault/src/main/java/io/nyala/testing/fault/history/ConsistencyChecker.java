@@ -1,0 +1,183 @@
+package io.nyala.testing.fault.history;
+
+import io.nyala.testing.fault.history.Event.Fault;
+import io.nyala.testing.fault.history.Event.Outcome;
+import io.nyala.testing.fault.history.Event.Read;
+import io.nyala.testing.fault.history.Event.RowGroup;
+import io.nyala.testing.fault.history.Event.Write;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Checks the content of the successful reads: P1, P2, P3 and the safety half of P6. */
+final class ConsistencyChecker {
+    private static final long VISIBILITY_BOUND_MILLIS = 10_000;
+
+    private record Observation(Read read, Probe probe, BitSet writeIds) {}
+
+    private final History history;
+    private final List<Fault> faults;
+    private final List<Violation> violations = new ArrayList<>();
+
+    ConsistencyChecker(History history) {
+        this.history = history;
+        this.faults = history.getEvents(Fault.class).stream()
+                .sorted(Comparator.comparingLong(Fault::startMillis))
+                .toList();
+    }
+
+    List<Violation> findViolations() {
+        List<Read> reads = history.getEvents(Read.class).stream()
+                .filter(read -> read.call().error() == null)
+                .toList();
+        Map<String, List<Observation>> observationsBySet = new HashMap<>();
+        for (Read read : reads) {
+            for (Probe probe : read.probes()) {
+                Observation observation = new Observation(read, probe, collectWriteIds(read, probe));
+                if (probe.setName != null) {
+                    observationsBySet
+                            .computeIfAbsent(probe.setName, _ -> new ArrayList<>())
+                            .add(observation);
+                } else if (!WriteIds.formatRanges(observation.writeIds).equals("0")) {
+                    addViolation("P1", read, probe + " did not return exactly one row");
+                }
+            }
+        }
+        Map<String, List<Write>> writesBySet = history.getEvents(Write.class).stream()
+                .collect(Collectors.groupingBy(write -> write.kind().getSetName()));
+        observationsBySet.forEach((setName, observations) -> {
+            List<Write> writes = writesBySet.getOrDefault(setName, List.of());
+            checkVersionOrder(observations);
+            observations.forEach(observation -> checkVisibility(observation, writes));
+        });
+        checkSessionVersions(reads);
+        if (reads.stream().noneMatch(Read::isFinal)) {
+            violations.add(new Violation("P6", "the history has no successful final read"));
+        }
+        return violations;
+    }
+
+    private BitSet collectWriteIds(Read read, Probe probe) {
+        BitSet writeIds = new BitSet();
+        for (RowGroup group : read.rowGroups()) {
+            if (group.probe() == probe) {
+                BitSet groupIds = WriteIds.parseRanges(group.writeIds());
+                if (group.rowCount() != probe.expectedRowCount || group.sum() != probe.expectedSum) {
+                    addViolation("P1", read, "partial or repeated rows: " + group);
+                } else if (groupIds.intersects(writeIds)) {
+                    addViolation("P1", read, "repeated result rows: " + group);
+                }
+                writeIds.or(groupIds);
+            }
+        }
+        return writeIds;
+    }
+
+    /** One version has one content, whichever probe, worker or session reads it, and later versions lose nothing. */
+    private void checkVersionOrder(List<Observation> observations) {
+        observations.sort(Comparator.comparingLong(observation -> observation.read.version()));
+        for (int index = 1; index < observations.size(); index++) {
+            Observation earlier = observations.get(index - 1);
+            Observation later = observations.get(index);
+            BitSet missing = WriteIds.computeDifference(earlier.writeIds, later.writeIds);
+            boolean isSameVersion = earlier.read.version() == later.read.version();
+            if (isSameVersion) {
+                missing.or(WriteIds.computeDifference(later.writeIds, earlier.writeIds));
+            }
+            if (!missing.isEmpty()) {
+                addViolation(
+                        isSameVersion ? "P1" : "P6",
+                        later.read,
+                        "%s at version %d and %s at version %d disagree on writes %s"
+                                .formatted(
+                                        earlier.probe,
+                                        earlier.read.version(),
+                                        later.probe,
+                                        later.read.version(),
+                                        WriteIds.formatRanges(missing)));
+            }
+        }
+    }
+
+    private void checkVisibility(Observation observation, List<Write> writes) {
+        Read read = observation.read;
+        BitSet possibleIds = new BitSet();
+        Map<String, BitSet> missingIdsByPromise = new HashMap<>();
+        for (Write write : writes) {
+            if (write.outcome() != Outcome.FAILED
+                    && write.call().startMillis() <= read.call().endMillis()) {
+                possibleIds.set(write.writeId());
+            }
+            if (write.outcome() == Outcome.ACKNOWLEDGED && !observation.writeIds.get(write.writeId())) {
+                findPromisesOfVisibility(write, read)
+                        .forEach(promise -> missingIdsByPromise
+                                .computeIfAbsent(promise, _ -> new BitSet())
+                                .set(write.writeId()));
+            }
+        }
+        missingIdsByPromise.forEach((promise, ids) -> addViolation(
+                promise,
+                read,
+                "%s at version %d lacks the acknowledged writes %s"
+                        .formatted(observation.probe, read.version(), WriteIds.formatRanges(ids))));
+        BitSet impossibleIds = WriteIds.computeDifference(observation.writeIds, possibleIds);
+        if (!impossibleIds.isEmpty()) {
+            addViolation(
+                    "P1",
+                    read,
+                    "%s shows writes %s, which failed or had not started"
+                            .formatted(observation.probe, WriteIds.formatRanges(impossibleIds)));
+        }
+    }
+
+    private List<String> findPromisesOfVisibility(Write write, Read read) {
+        if (read.isFinal()) {
+            return List.of("P2", "P6");
+        }
+        long acknowledgedMillis = write.call().endMillis();
+        long readMillis = read.call().startMillis();
+        if (write.call().session() == read.call().session() && write.call().startMillis() < readMillis) {
+            return List.of("P3");
+        }
+        boolean isDue = write.isSync()
+                ? acknowledgedMillis < readMillis
+                : history.hasFaultRecords()
+                        && measureConnectedMillis(read.call().coordinator(), acknowledgedMillis, readMillis)
+                                > VISIBILITY_BOUND_MILLIS;
+        return isDue ? List.of("P2") : List.of();
+    }
+
+    /** Returns how much of an interval was free of faults of the services and of the coordinator. */
+    private long measureConnectedMillis(String coordinator, long startMillis, long endMillis) {
+        long connectedMillis = 0;
+        long cursorMillis = startMillis;
+        for (Fault fault : History.findOverlappingFaults(faults, startMillis, endMillis)) {
+            if (fault.nodes().stream().anyMatch(name -> name.equals(coordinator) || !name.startsWith("worker"))) {
+                connectedMillis += Math.max(0, fault.startMillis() - cursorMillis);
+                cursorMillis = Math.max(cursorMillis, fault.endMillis());
+            }
+        }
+        return connectedMillis + Math.max(0, endMillis - cursorMillis);
+    }
+
+    /** The reads of one session are in the history in the order in which they ran. */
+    private void checkSessionVersions(List<Read> reads) {
+        Map<Integer, Long> versionsBySession = new HashMap<>();
+        for (Read read : reads) {
+            long highestVersion = versionsBySession.merge(read.call().session(), read.version(), Math::max);
+            if (read.version() < 0) {
+                addViolation("P1", read, "the result lacks its version row");
+            } else if (read.version() < highestVersion) {
+                addViolation("P3", read, "version %d follows version %d".formatted(read.version(), highestVersion));
+            }
+        }
+    }
+
+    private void addViolation(String promise, Read read, String problem) {
+        violations.add(Violation.createForCall(promise, read.call(), problem));
+    }
+}

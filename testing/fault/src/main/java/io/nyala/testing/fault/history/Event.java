@@ -1,0 +1,62 @@
+package io.nyala.testing.fault.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history. All times are milliseconds on the monotonic clock of the process that ran the clients. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Event.Header.class),
+    @JsonSubTypes.Type(Event.Write.class),
+    @JsonSubTypes.Type(Event.Read.class),
+    @JsonSubTypes.Type(Event.Fault.class),
+    @JsonSubTypes.Type(Event.Dispatch.class),
+    @JsonSubTypes.Type(Event.Incident.class)
+})
+sealed interface Event {
+    /** @param hasFaultRecords false if faults came from outside, which rules out the checks of time and availability */
+    record Header(int formatVersion, long seed, boolean hasFaultRecords) implements Event {
+        static final int FORMAT_VERSION = 1;
+    }
+
+    /**
+     * @param session identifies a connection, or a chain of connections linked by min_metadata_version
+     * @param error the SQLSTATE and message, or null after success
+     */
+    record Call(
+            int session,
+            String coordinator,
+            long startMillis,
+            long endMillis,
+            @Nullable String error) {}
+
+    enum Outcome {
+        ACKNOWLEDGED,
+        FAILED,
+        UNKNOWN
+    }
+
+    /** A load whose outcome is unknown is repeated under its label, which gives several records with one writeId. */
+    record Write(Call call, WriteKind kind, int writeId, boolean isSync, Outcome outcome) implements Event {}
+
+    /** The result rows of one probe that have equal values. writeIds holds ranges, as in "1-5,8". */
+    record RowGroup(Probe probe, long rowCount, long sum, String writeIds) {}
+
+    record Read(
+            Call call, List<Probe> probes, int maxAttemptCount, boolean isFinal, long version, List<RowGroup> rowGroups)
+            implements Event {}
+
+    /**
+     * @param nodes the affected node, or both ends of the affected links
+     * @param endMillis when the whole cluster had recovered
+     */
+    record Fault(FaultKind kind, String role, List<String> nodes, long startMillis, long endMillis) implements Event {}
+
+    /** The start messages in one worker's log, and those among them that went to a node that it had marked dead. */
+    record Dispatch(String coordinator, long startCount, List<String> startsToDeadNodes) implements Event {}
+
+    /** A violation that the runner saw itself, such as a cluster that did not recover. */
+    record Incident(String promise, String description) implements Event {}
+}

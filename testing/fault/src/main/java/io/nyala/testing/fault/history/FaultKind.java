@@ -1,0 +1,23 @@
+package io.nyala.testing.fault.history;
+
+/** The faults of the seeded schedule. */
+enum FaultKind {
+    /** SIGKILL, and a start after the fault's duration. */
+    KILL,
+    /** SIGKILL, and a start on the same ports at once. */
+    RESTART,
+    /** SIGSTOP, and SIGCONT after the fault's duration. */
+    FREEZE,
+    /** A kill, and a start from an earlier copy of the data directory. */
+    OLD_DISK,
+    /** A kill, and a start without any data. */
+    EMPTY_DISK,
+    /** The node's file system has no free space. */
+    FULL_DISK,
+    /** No byte passes between the node and some or all others. */
+    PARTITION,
+    /** No byte passes in one direction between the node and some or all others. */
+    ONE_WAY_PARTITION,
+    /** SIGKILL for all nodes of the role: both services, or the whole cluster. */
+    OUTAGE
+}

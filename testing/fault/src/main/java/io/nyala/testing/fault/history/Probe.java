@@ -1,0 +1,62 @@
+package io.nyala.testing.fault.history;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A self-verifying part of a read. It returns a row count and a sum for each write id, and both are the same for every
+ * complete write, so a missing or repeated row shows. A probe of the constant table returns write id 0 only.
+ */
+enum Probe {
+    FACT_SCAN(null, 24_000, 288_012_000, "SELECT 0, count(*), sum(id) FROM facts"),
+    FACT_JOIN(null, 24_000, 576_024_000, """
+            SELECT 0, count(*), sum(first.id + second.id)
+            FROM facts AS first JOIN facts AS second ON first.mirror_id = second.id"""),
+    ENTRY_SCAN(WriteKind.LOAD, 60, 1830, "SELECT write_id, count(*), sum(amount) FROM entries GROUP BY write_id"),
+    RECEIPT_SCAN(WriteKind.LOAD, 1, 2, "SELECT write_id, count(*), sum(factor) FROM receipts GROUP BY write_id"),
+    ENTRY_JOIN(WriteKind.LOAD, 60, 3660, """
+            SELECT entries.write_id, count(*), coalesce(sum(amount * factor), 0)
+            FROM entries LEFT JOIN receipts ON entries.write_id = receipts.write_id GROUP BY entries.write_id"""),
+    REVISION_SCAN(WriteKind.APPEND, 2, 1, "SELECT write_id, count(*), sum(part) FROM revisions GROUP BY write_id"),
+    COLUMN_LIST(WriteKind.ALTER, 1, 0, """
+            SELECT substr(column_name, 2)::bigint, 1, 0 FROM information_schema.columns
+            WHERE table_schema = current_schema() AND table_name = 'markers' AND column_name <> 'id'""");
+
+    static final String VERSION_LABEL = "VERSION";
+    static final List<String> SETUP_STATEMENTS = List.of(
+            "CREATE TABLE facts (id bigint, mirror_id bigint, part bigint) PARTITIONED BY (part)",
+            "INSERT INTO facts SELECT id, 24001 - id, id % 12 FROM generate_series(1, 24000) AS series (id)",
+            """
+            CREATE TABLE entries (write_id bigint, amount bigint, extra bigint, epoch bigint, part bigint)
+            PARTITIONED BY (epoch, part)""",
+            "CREATE TABLE receipts (write_id bigint, factor bigint, epoch bigint) PARTITIONED BY (epoch)",
+            "CREATE TABLE revisions (write_id bigint, part bigint) PARTITIONED BY (part)",
+            "CREATE TABLE markers (id bigint)");
+
+    /** The set of write ids that this probe observes, or null for the constant table. */
+    final @Nullable String setName;
+
+    final long expectedRowCount;
+    final long expectedSum;
+    private final String sql;
+
+    Probe(@Nullable WriteKind writeKind, long expectedRowCount, long expectedSum, String sql) {
+        this.setName = writeKind == null ? null : writeKind.getSetName();
+        this.expectedRowCount = expectedRowCount;
+        this.expectedSum = expectedSum;
+        this.sql = sql;
+    }
+
+    /** Returns one statement whose rows are (label, write id, row count, sum), with the version in a row of its own. */
+    static String createQuery(Collection<Probe> probes) {
+        return "SELECT '%s'::text, 0::bigint, metadata_version(), 0::bigint".formatted(VERSION_LABEL)
+                + probes.stream()
+                        .map(probe -> """
+
+                                UNION ALL SELECT '%s'::text, write_id::bigint, row_count::bigint, total::bigint
+                                FROM (%s) AS probe (write_id, row_count, total)""".formatted(probe.name(), probe.sql))
+                        .collect(Collectors.joining());
+    }
+}

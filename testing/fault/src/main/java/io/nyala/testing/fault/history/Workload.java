@@ -1,0 +1,147 @@
+package io.nyala.testing.fault.history;
+
+import io.nyala.testing.fault.history.Event.Outcome;
+import io.nyala.testing.harness.Await;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+
+/** Concurrent clients that read and write through random workers, and reconnect whenever one is away. */
+final class Workload {
+    static final int DEFAULT_ATTEMPT_COUNT = 3;
+    private static final List<Probe> ALL_PROBES = List.of(Probe.values());
+    private static final Duration FINAL_CHECK_TIMEOUT = Duration.ofMinutes(3);
+    private static final int OPERATIONS_PER_CONNECTION = 10;
+    private static final int LOAD_REPETITION_COUNT = 3;
+    private static final Executor THREAD_PER_TASK =
+            task -> Thread.ofPlatform().daemon().start(task);
+
+    private final HistoryFile history;
+    private final List<Endpoint> endpoints;
+    private final Duration statementTimeout;
+    private final SplittableRandom seedSource;
+    private final String schemaName;
+    private final AtomicInteger writeCount = new AtomicInteger();
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final List<CompletableFuture<Void>> clientFutures = new ArrayList<>();
+
+    Workload(HistoryFile history, List<Endpoint> endpoints, long seed, Duration statementTimeout) {
+        this.history = history;
+        this.endpoints = endpoints;
+        this.statementTimeout = statementTimeout;
+        this.seedSource = new SplittableRandom(seed);
+        this.schemaName = "history_" + Long.toUnsignedString(seed);
+    }
+
+    /** Creates the tables in a schema named after the seed, which must be new to the cluster, and starts the clients. */
+    void startClients() throws SQLException {
+        try (Client client = createClient(DEFAULT_ATTEMPT_COUNT)) {
+            Await.waitUntil("a worker accepts a connection", () -> connectToAnyWorker(client, seedSource));
+            client.executeSql("CREATE SCHEMA " + schemaName);
+            for (String sql : Probe.SETUP_STATEMENTS) {
+                client.executeSql(sql);
+            }
+            client.runRead(ALL_PROBES, false);
+        }
+        for (int attemptCount : new int[] {1, DEFAULT_ATTEMPT_COUNT, DEFAULT_ATTEMPT_COUNT, DEFAULT_ATTEMPT_COUNT}) {
+            startClient(attemptCount, 200, this::runRandomRead);
+        }
+        startWriter(WriteKind.LOAD, 1000);
+        startWriter(WriteKind.LOAD, 1000);
+        startWriter(WriteKind.APPEND, 1000);
+        startWriter(WriteKind.OVERWRITE, 1000);
+        startWriter(WriteKind.OVERWRITE, 1000);
+        startWriter(WriteKind.ALTER, 2000);
+    }
+
+    void stopClients() {
+        stopSignal.countDown();
+        clientFutures.forEach(CompletableFuture::join);
+    }
+
+    /** Makes one sync write, which orders all earlier ones before it, and then reads everything on every worker. */
+    void runFinalReads() {
+        try (Client client = createClient(DEFAULT_ATTEMPT_COUNT)) {
+            Await.waitUntil(
+                    "a sync write succeeds after the faults",
+                    FINAL_CHECK_TIMEOUT,
+                    () -> connectToAnyWorker(client, seedSource)
+                            && client.runWrite(WriteKind.APPEND, writeCount.incrementAndGet(), true)
+                                    == Outcome.ACKNOWLEDGED);
+            for (Endpoint endpoint : endpoints) {
+                Await.waitUntil(
+                        endpoint.name() + " answers after the faults",
+                        FINAL_CHECK_TIMEOUT,
+                        () -> client.connectTo(endpoint, false, false) && client.runRead(ALL_PROBES, true));
+            }
+        } catch (AssertionError e) {
+            history.appendEvent(new Event.Incident("P6", String.valueOf(e.getMessage())));
+        }
+    }
+
+    private void startWriter(WriteKind kind, int maxPauseMillis) {
+        List<Probe> probes = ALL_PROBES.stream()
+                .filter(probe -> kind.getSetName().equals(probe.setName))
+                .limit(1)
+                .toList();
+        startClient(DEFAULT_ATTEMPT_COUNT, maxPauseMillis, (client, random) -> {
+            int writeId = writeCount.incrementAndGet();
+            boolean isSync = random.nextBoolean();
+            Outcome outcome = client.runWrite(kind, writeId, isSync);
+            if (kind == WriteKind.LOAD && outcome == Outcome.UNKNOWN) {
+                for (int count = 0; count < LOAD_REPETITION_COUNT && outcome != Outcome.ACKNOWLEDGED; count++) {
+                    if (connectToAnyWorker(client, random)) {
+                        outcome = client.runWrite(kind, writeId, isSync);
+                    }
+                }
+            }
+            if (client.isConnected() && random.nextBoolean()) {
+                client.runRead(probes, false);
+            }
+        });
+    }
+
+    private void runRandomRead(Client client, SplittableRandom random) {
+        Probe first = ALL_PROBES.get(random.nextInt(ALL_PROBES.size()));
+        client.runRead(
+                Arrays.stream(Probe.values())
+                        .filter(probe -> probe == first || random.nextInt(4) == 0)
+                        .toList(),
+                false);
+    }
+
+    private void startClient(int attemptCount, int maxPauseMillis, BiConsumer<Client, SplittableRandom> operation) {
+        SplittableRandom random = seedSource.split();
+        Runnable loop = () -> {
+            try (Client client = createClient(attemptCount)) {
+                while (!stopSignal.await(random.nextInt(maxPauseMillis), TimeUnit.MILLISECONDS)) {
+                    if ((client.isConnected() && random.nextInt(OPERATIONS_PER_CONNECTION) > 0)
+                            || connectToAnyWorker(client, random)) {
+                        operation.accept(client, random);
+                    }
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        };
+        clientFutures.add(CompletableFuture.runAsync(loop, THREAD_PER_TASK));
+    }
+
+    private boolean connectToAnyWorker(Client client, SplittableRandom random) {
+        return client.connectTo(
+                endpoints.get(random.nextInt(endpoints.size())), random.nextBoolean(), random.nextBoolean());
+    }
+
+    private Client createClient(int maxAttemptCount) {
+        return new Client(history, schemaName, statementTimeout, maxAttemptCount);
+    }
+}
