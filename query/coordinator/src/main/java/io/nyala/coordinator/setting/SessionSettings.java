@@ -6,6 +6,8 @@ import io.nyala.function.TextFormat;
 import io.nyala.optimizer.OptionalRule;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -48,6 +50,7 @@ public final class SessionSettings {
     private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
     private volatile State state = new State(Map.of(), Map.of());
     private volatile Map.Entry<String, ZoneId> parsedZone = Map.entry("UTC", ZoneOffset.UTC);
+    private volatile Map.Entry<String, List<String>> parsedSearchPath = Map.entry("", List.of());
 
     /** @param startupValues by name, where "options" holds further ones as command-line switches */
     public SessionSettings(String userName, boolean isSuperuser, Map<String, String> startupValues) {
@@ -104,9 +107,15 @@ public final class SessionSettings {
 
     /** Returns the schema names of search_path, with userName in place of $user. */
     public List<String> getSearchPath(String userName) {
-        return SettingValues.splitIdentifiers(Setting.SEARCH_PATH.getSqlName(), getValue(Setting.SEARCH_PATH)).stream()
-                .map(name -> name.equals("$user") ? userName : name)
-                .toList();
+        String text = getValue(Setting.SEARCH_PATH);
+        Map.Entry<String, List<String>> path = parsedSearchPath;
+        if (!path.getKey().equals(text)) {
+            path = Map.entry(text, SettingValues.splitIdentifiers(Setting.SEARCH_PATH.getSqlName(), text));
+            parsedSearchPath = path;
+        }
+        List<String> schemaNames = new ArrayList<>(path.getValue());
+        Collections.replaceAll(schemaNames, "$user", userName);
+        return schemaNames;
     }
 
     public Set<OptionalRule> getDisabledRules() {

@@ -1,0 +1,182 @@
+package io.nyala.coordinator.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.coordinator.client.ClientSession;
+import io.nyala.coordinator.client.Portal;
+import io.nyala.coordinator.history.QueryHistory;
+import io.nyala.coordinator.statement.Commands;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.TransportConfig;
+import io.nyala.vector.DataType;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks a session's use of the fence and of commits against a metadata service whose answers the test chooses. */
+class SessionVisibilityTest {
+    private static final int TABLE_ID = 20_000;
+    private static final Role ADMINISTRATOR = new Role(Role.ADMINISTRATOR_ID, "admin", true, true, null, List.of());
+    private static final Change CREATE_TABLE = new Change.CreateTable(
+            TABLE_ID,
+            Schema.PUBLIC_ID,
+            "t",
+            Role.ADMINISTRATOR_ID,
+            List.of(new Column(1, "a", DataType.INTEGER, false)),
+            List.of());
+
+    private final NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("worker"));
+    private final List<Long> requestedVersions = new ArrayList<>();
+    private final List<Object> commits = new ArrayList<>();
+    private MetadataSnapshot localSnapshot = createSnapshot(1);
+    private CompletableFuture<MetadataSnapshot> fenceResult = CompletableFuture.completedFuture(localSnapshot);
+    private Supplier<CommitResult> commitOutcome = () -> new CommitResult(9, false);
+    private long requestNanos;
+    private final Session session = createSession();
+
+    @AfterEach
+    void closeTransport() {
+        transport.close();
+    }
+
+    @Test
+    void findsATableThatOnlyTheFenceKnows() {
+        fenceResult = answerLater(createSnapshot(2, CREATE_TABLE));
+
+        assertThat(runScript("DESCRIBE t")).containsExactly("a");
+    }
+
+    @Test
+    void returnsNoResultOfATableThatTheFenceKnowsAsDropped() {
+        localSnapshot = createSnapshot(2, CREATE_TABLE);
+        fenceResult = answerLater(createSnapshot(3));
+
+        assertThatThrownBy(() -> runScript("DESCRIBE t"))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.UNDEFINED_TABLE);
+    }
+
+    @Test
+    void reportsAFailedFenceInsteadOfAMissingTable() {
+        fenceResult = CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "unreachable"));
+
+        assertThatThrownBy(() -> runScript("DESCRIBE t")).hasMessage("unreachable");
+    }
+
+    @Test
+    void statementsShareAPollOnlyWithinOneRequest() {
+        runScript("SHOW TABLES; SHOW TABLES");
+        assertThat(requestedVersions).hasSize(1);
+
+        runScript("SHOW TABLES");
+
+        assertThat(requestedVersions).hasSize(2);
+    }
+
+    @Test
+    void neverAsksForLessThanItHasReadOrWritten() {
+        fenceResult = CompletableFuture.completedFuture(createSnapshot(5));
+        localSnapshot = createSnapshot(5);
+        runScript("SHOW TABLES");
+        runScript("CREATE TABLE t (a int); COMMIT; SHOW TABLES");
+
+        assertThat(requestedVersions).containsExactly(0L, 5L, 9L);
+    }
+
+    @Test
+    void neverRepeatsACommitWhoseOutcomeIsUnknown() {
+        commitOutcome = () -> {
+            throw new NyalaException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "unknown");
+        };
+
+        assertThatThrownBy(() -> runScript("BEGIN; CREATE TABLE t (a int); COMMIT"))
+                .hasMessage("unknown");
+        runScript("COMMIT");
+
+        assertThat(commits).hasSize(1);
+        assertThat(session.getTransactionStatus()).isEqualTo(ClientSession.TransactionStatus.IDLE);
+    }
+
+    /** Returns the first column of all results. */
+    private List<Object> runScript(String sql) {
+        requestNanos = System.nanoTime();
+        List<Object> values = new ArrayList<>();
+        try {
+            for (Portal portal : session.openScript(sql)) {
+                portal.execute(
+                        Long.MAX_VALUE,
+                        batch -> IntStream.range(0, batch.rowCount())
+                                .forEach(row -> values.add(batch.getColumn(0).getValue(DataType.TEXT, row))));
+            }
+            session.commitImplicitTransaction();
+            return values;
+        } catch (NyalaException e) {
+            session.failTransaction();
+            throw e;
+        }
+    }
+
+    /** Returns a future that completes only when the session waits for it, and so after it has planned once. */
+    private static CompletableFuture<MetadataSnapshot> answerLater(MetadataSnapshot snapshot) {
+        return new CompletableFuture<>() {
+            @Override
+            public CompletableFuture<MetadataSnapshot> copy() {
+                complete(snapshot);
+                return this;
+            }
+        };
+    }
+
+    private Session createSession() {
+        MetadataService metadata =
+                createFake(MetadataService.class, (_, method, arguments) -> switch (method.getName()) {
+                    case "getSnapshot" -> localSnapshot;
+                    case "allocateObjectId" -> TABLE_ID;
+                    case "getFencedSnapshot" -> {
+                        requestedVersions.add((Long) arguments[0]);
+                        yield fenceResult;
+                    }
+                    case "commitChanges" -> {
+                        commits.add(arguments[0]);
+                        yield commitOutcome.get();
+                    }
+                    default -> throw new AssertionError("unexpected call of " + method);
+                });
+        ClientChannel channel = createFake(ClientChannel.class, (_, method, _) -> switch (method.getName()) {
+            case "getRequestNanos" -> requestNanos;
+            case "getProcessId" -> 1;
+            default -> null;
+        });
+        Services services = new Services(metadata, null, null, null, new QueryHistory(transport, null), 0);
+        return new Session(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);
+    }
+
+    private static MetadataSnapshot createSnapshot(long version, Change... changes) {
+        MetadataSnapshot content = MetadataSnapshot.empty().withUncommitted(List.of(changes));
+        return createFake(
+                MetadataSnapshot.class,
+                (_, method, arguments) ->
+                        method.getName().equals("getVersion") ? version : method.invoke(content, arguments));
+    }
+
+    private static <T> T createFake(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+}
