@@ -190,7 +190,12 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         if (connection != serviceConnection) {
             serviceConnection = connection;
             serviceConnected = false;
-            connection.addCloseListener(_ -> serviceConnected = false);
+            connection.addCloseListener(_ -> {
+                if (serviceConnection == connection) {
+                    serviceConnected = false;
+                    peerMonitor.greetDeadPeers();
+                }
+            });
             connection
                     .request(HealthMessageTypes.PING, Unpooled.EMPTY_BUFFER, _ -> true, Duration.ofMinutes(1))
                     .thenRunAsync(

@@ -90,6 +90,11 @@ final class PeerMonitor {
         peers.values().forEach(this::enqueuePeer);
     }
 
+    /** Call when the health service is lost: from then on only a greeting tells a worker that it was declared dead. */
+    void greetDeadPeers() {
+        peers.values().stream().filter(peer -> Members.isDead(peer.member)).forEach(this::enqueuePeer);
+    }
+
     private void enqueuePeer(Peer peer) {
         ungreetedPeers.add(peer);
         scheduleTick();
@@ -98,8 +103,7 @@ final class PeerMonitor {
     private void scheduleTick() {
         if (!tickScheduled && !ungreetedPeers.isEmpty()) {
             tickScheduled = true;
-            boolean onlyDeadPeers = ungreetedPeers.stream().allMatch(peer -> Members.isDead(peer.member));
-            transport.getScheduler().schedule(TICK_INTERVAL.multipliedBy(onlyDeadPeers ? 3 : 1), this::handleTick);
+            transport.getScheduler().schedule(TICK_INTERVAL, this::handleTick);
         }
     }
 
@@ -107,8 +111,9 @@ final class PeerMonitor {
         tickScheduled = false;
         int greetingCount = 0;
         for (Peer peer : List.copyOf(ungreetedPeers)) {
-            boolean skipped = peer.greetingInFlight || (Members.isDead(peer.member) && owner.isServiceConnected());
-            if (!skipped && --peer.waitingTicks < 0 && greetingCount++ < GREETINGS_PER_TICK) {
+            if (Members.isDead(peer.member) && owner.isServiceConnected()) {
+                ungreetedPeers.remove(peer);
+            } else if (!peer.greetingInFlight && --peer.waitingTicks < 0 && greetingCount++ < GREETINGS_PER_TICK) {
                 ungreetedPeers.remove(peer);
                 greetPeer(peer);
             }

@@ -144,15 +144,19 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     }
 
     private void bindPort() {
-        ServerBootstrap bootstrap = new ServerBootstrap().group(controlGroup).childHandler(new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                if (serverTls != null) {
-                    channel.pipeline().addLast(configureTls(serverTls.newHandler(channel.alloc(), tlsExecutor)));
-                }
-                new AcceptorHandshake(config.secret(), NettyTransport.this).install(channel);
-            }
-        });
+        ServerBootstrap bootstrap = new ServerBootstrap()
+                .group(controlGroup)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (serverTls != null) {
+                            channel.pipeline()
+                                    .addLast(configureTls(serverTls.newHandler(channel.alloc(), tlsExecutor)));
+                        }
+                        new AcceptorHandshake(config.secret(), NettyTransport.this).install(channel);
+                    }
+                });
         Channel serverChannel = EventLoops.bindServer(bootstrap, config.bindHost(), config.port());
         localAddress =
                 new NodeAddress(config.advertisedHost(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
@@ -200,6 +204,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
                 .group(loop.eventLoop)
                 .channel(EventLoops.getSocketChannelClass())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+                .option(ChannelOption.SO_KEEPALIVE, true)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

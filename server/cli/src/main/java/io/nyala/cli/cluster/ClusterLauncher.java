@@ -60,7 +60,9 @@ public final class ClusterLauncher {
             try {
                 awaitCluster(spec, processes);
             } catch (NyalaException e) {
-                processes.values().forEach(Process::destroyForcibly);
+                if (!spec.bootstrapped()) {
+                    processes.values().forEach(Process::destroyForcibly);
+                }
                 throw e;
             }
             directory.writeSpec(spec.markBootstrapped());

@@ -67,7 +67,7 @@ public record NetworkConfig(TransportConfig transport, int httpPort) {
         }
         if (!hasCertificate) {
             throw Settings.createError(
-                            "TLS is on, which is the default beyond loopback, but tls-certificate-file is not set")
+                            "TLS is on, as it is by default beyond loopback, but tls-certificate-file is not set")
                     .withHint(
                             "Create certificates with \"nyala certificate create\", or set tls to off on a trusted network.");
         }

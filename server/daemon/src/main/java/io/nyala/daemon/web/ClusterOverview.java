@@ -8,6 +8,8 @@ import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
@@ -48,8 +50,10 @@ public final class ClusterOverview {
     }
 
     /** Blocks until all nodes have answered or timed out. */
-    Map<String, Object> collectOverview() {
-        List<WorkerInfo> workers = membership.getView().getWorkers();
+    Map<String, Object> collectOverview(MetadataSnapshot snapshot) {
+        List<WorkerInfo> workers = membership.getView().getWorkers().stream()
+                .filter(worker -> snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
+                .toList();
         Map<NodeAddress, CompletableFuture<Optional<NodeStatus>>> answers = new HashMap<>();
         List<NodeAddress> serviceAddresses = Stream.concat(Stream.of(healthAddress), catalogAddresses.stream())
                 .toList();

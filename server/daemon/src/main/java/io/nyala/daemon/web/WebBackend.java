@@ -144,7 +144,7 @@ public final class WebBackend {
                     .request(WebMessageTypes.PAGE, request, PageContent.parser(), PEER_TIMEOUT));
         }
         Object content = switch (request.getPage()) {
-            case "overview" -> overview.collectOverview();
+            case "overview" -> overview.collectOverview(metadata.getSnapshot());
             case "queries" -> queryRows(userName, LIST_QUERIES, argument, STATEMENT_PREFIX);
             case "tables" -> queryRows(userName, LIST_TABLES, argument);
             case "replication" -> queryRows(userName, COUNT_REPLICAS);

@@ -108,6 +108,20 @@ class MembershipSimulationTest {
 
     @ParameterizedTest
     @MethodSource("getSeeds")
+    void workerLearnsOfItsDeathFromPeersOnceTheServiceIsDown(long seed) {
+        MembershipScenario scenario = new MembershipScenario(seed, WORKER_COUNT, DEFAULT);
+        scenario.network.addPartition((sender, receiver) -> sender.equals(HEALTH) && receiver.equals("worker-0"));
+        scenario.network.getProcess("worker-0").pauseProcess();
+        scenario.awaitDeath(List.of("worker-0"), DETECTION_BOUND);
+        scenario.simulator.runFor(SETTLING_TIME);
+        scenario.network.getProcess("worker-0").resumeProcess();
+        scenario.network.getProcess(HEALTH).killProcess();
+        scenario.awaitConvergence();
+        assertThat(scenario.everDead).containsExactly("worker-0");
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
     void viewsConvergeAfterRandomFaults(long seed) {
         MembershipScenario scenario = new MembershipScenario(seed, 3 + (int) (seed * 5 % 28), DEFAULT);
         Simulator simulator = scenario.simulator;
