@@ -9,6 +9,7 @@ import io.nyala.analyzer.SelectCalls.PendingGrouping;
 import io.nyala.analyzer.SelectCalls.SortExpression;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.CoercionContext;
 import io.nyala.function.FunctionKind;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.SetFunction;
@@ -24,10 +25,13 @@ import io.nyala.parser.ast.SqlExpression.FunctionCall;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds function calls of every kind. */
@@ -203,7 +207,13 @@ final class CallBinder {
         }
         checkNoNestedCalls(scope, owner, directArguments);
         SortExpression key = orderBy.getFirst();
-        return FunctionRegistry.resolveOrderedSetAggregate(name, directArguments, key.value(), key.isDescending());
+        // An untyped fraction is one value, not an array of them.
+        List<Expression> fractions = directArguments.stream()
+                .map(argument -> argument.type().kind() == TypeKind.UNKNOWN
+                        ? scope.coerceExpression(argument, DataType.DOUBLE, CoercionContext.IMPLICIT)
+                        : argument)
+                .toList();
+        return FunctionRegistry.resolveOrderedSetAggregate(name, fractions, key.value(), key.isDescending());
     }
 
     /** Returns orderBy in terms of the coerced arguments, since DISTINCT keeps only those. */
@@ -242,14 +252,14 @@ final class CallBinder {
 
     /** An aggregate belongs to the innermost query whose columns it uses, which can be an enclosing one. */
     private static Scope findOwner(Scope scope, List<Expression> inputs) {
-        Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(inputs);
         Scope owner = scope;
-        for (Scope level = scope; level != null && !columns.isEmpty(); level = level.parent()) {
-            if (!Collections.disjoint(level.namespace().getColumns(), columns)
-                    || level.calls().containsAggregate(columns)) {
-                owner = level;
-                break;
-            }
+        if (scope.hasOuterColumns()) {
+            Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(inputs);
+            owner = Stream.iterate(scope, Objects::nonNull, Scope::parent)
+                    .filter(level -> !Collections.disjoint(level.namespace().getColumns(), columns)
+                            || level.calls().containsAggregate(columns))
+                    .findFirst()
+                    .orElse(scope);
         }
         owner.clause().checkAggregateAllowed();
         checkNoNestedCalls(scope, owner, inputs);

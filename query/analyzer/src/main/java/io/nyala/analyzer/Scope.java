@@ -54,6 +54,10 @@ record Scope(
         return null;
     }
 
+    boolean hasOuterColumns() {
+        return parent != null && (!parent.namespace.fields().isEmpty() || parent.hasOuterColumns());
+    }
+
     /** Returns the value of field, and records the dependency on its column. */
     Expression useField(Field field) {
         if (views.isEmpty() && field.origin() != null) {

@@ -67,6 +67,7 @@ class AnalyzerTest {
             SELECT coalesce($1, id), $2 IN (SELECT day FROM shipment) FROM shipment          | [bigint, date]
             SELECT * FROM generate_series(1, $1), (VALUES (1.5), ($2)) v                     | [integer, numeric]
             INSERT INTO shipment (day, weight) VALUES ($1, $2), ($3, $4 + 1)                 | [date, numeric, date, integer]
+            SELECT percentile_cont($1) WITHIN GROUP (ORDER BY id) FROM shipment              | [double precision]
             INSERT INTO shipment SELECT $1, $2                                               | [bigint, numeric]
             """)
     void infersParameterTypes(String sql, String expectedTypes) {

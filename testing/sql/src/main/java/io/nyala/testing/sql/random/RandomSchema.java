@@ -7,7 +7,7 @@ import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Seeded tables of different sizes, NULL densities and partition keys, each loaded by several statements. */
+/** Seeded tables of different sizes, NULL densities and partition keys, each loaded by several statements with schema changes between them. */
 final class RandomSchema {
     /** @param columns the first is the unique integer "id" */
     record Table(String name, List<TypedSql> columns, int rowCount) {}
@@ -71,15 +71,39 @@ final class RandomSchema {
         List<Integer> nullPercents = columns.stream()
                 .map(_ -> choices.chooseFrom(List.of(0, 10, 25, 25, 70)))
                 .toList();
+        String columnNames = columns.stream().map(TypedSql::text).collect(Collectors.joining(", "));
         for (int firstId = 0; firstId < rowCount; ) {
             int endId = Math.min(rowCount, firstId + 1 + choices.chooseBelow(rowCount));
-            statements.add("INSERT INTO " + name + " VALUES "
+            statements.add("INSERT INTO " + name + " (" + columnNames + ") VALUES "
                     + IntStream.range(firstId, endId)
                             .mapToObj(id -> generateRow(id, isLarge ? rowCount / 2 : 8, columns, nullPercents))
                             .collect(Collectors.joining(", ")));
             firstId = endId;
+            if (firstId < rowCount && choices.chooseWithPercent(50)) {
+                alterTable(name, columns, partitionKey);
+            }
         }
         tables.add(new Table(name, columns, rowCount));
+    }
+
+    /** Changes the schema between two loads, so that the table's files differ in their columns. */
+    private void alterTable(String name, List<TypedSql> columns, List<String> partitionKey) {
+        TypedSql column = choices.chooseFrom(columns.subList(2, columns.size()));
+        if (partitionKey.contains(column.text())) {
+            return;
+        }
+        String prefix = "ALTER TABLE " + name + " ";
+        if (column.type() == ValueType.INTEGER || column.type() == ValueType.DOUBLE) {
+            statements.add(prefix + "ALTER COLUMN " + column.text()
+                    + (column.type() == ValueType.INTEGER ? " TYPE bigint" : " TYPE double precision"));
+        } else {
+            statements.add(prefix
+                    + choices.chooseFrom(
+                            "DROP COLUMN " + column.text(),
+                            "RENAME COLUMN " + column.text() + " TO old_" + statements.size()));
+            statements.add(
+                    prefix + "ADD COLUMN " + column.text() + " " + column.type().chooseSqlName(choices));
+        }
     }
 
     private String generateRow(int id, int keyCount, List<TypedSql> columns, List<Integer> nullPercents) {
