@@ -120,6 +120,8 @@ final class OutageMeasurements {
                     "Coordinator frozen through a sync write, woken without catalog",
                     MeasuredCluster.readVersion(victimConnection) >= version ? "sees the write" : "STALE");
             cluster.killNodes(cluster.healthServices);
+            MeasuredCluster.waitUntil(() ->
+                    !cluster.readHealth(writer).get("catalog_service_reachable").asBoolean());
             figures.addFigure("Write with both services down", timeWrite(writerConnection));
             measureRestart(victim, "with both services down");
             Thread.sleep(Duration.ofNanos(Math.max(0, endNanos - System.nanoTime())));

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 final class ServingLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ServingLeader.class);
     private static final int EXPIRY_TICK_COUNT = 10;
+    /** A decoded file list takes about 15 times its encoded size. An entry that exhausts the heap would do so at every replay. */
+    private static final long MAX_PENDING_COMMIT_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     private final CatalogRuntime runtime;
     private final WorkerRegistry workers;
@@ -37,6 +39,7 @@ final class ServingLeader {
     private final BulkStager stager;
     private CompletableFuture<?> runningWitnessChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> runningExpiry = CompletableFuture.completedFuture(null);
+    private long pendingCommitBytes;
     private boolean stopped;
 
     ServingLeader(CatalogConfig config, CatalogRuntime runtime, WorkerRegistry workers, BlobServer blobServer) {
@@ -62,18 +65,21 @@ final class ServingLeader {
                     createRefusal("the catalog cannot reach a majority of the witnesses " + state.getWitnessNames()
                             + ", which sync_mode requires"));
         }
+        int sizeBytes = request.getChanges().size();
+        if (sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES && pendingCommitBytes + sizeBytes > MAX_PENDING_COMMIT_BYTES) {
+            return CompletableFuture.completedFuture(createSizeRefusal(request));
+        }
+        pendingCommitBytes += sizeBytes;
         return stager.stageRequest(request)
                 .thenCompose(_ -> runtime.log().appendCommit(request))
-                .thenComposeAsync(
-                        response -> {
-                            boolean needsWitnesses = request.getSync()
-                                    && response.getOutcome() != CommitResponse.Outcome.OUTCOME_REJECTED;
-                            return needsWitnesses
-                                    ? waitUntilVisible(request, response.getVersion())
-                                            .thenApply(_ -> response)
-                                    : CompletableFuture.completedFuture(response);
-                        },
-                        scheduler);
+                .whenCompleteAsync((_, _) -> pendingCommitBytes -= sizeBytes, scheduler)
+                .thenCompose(response -> {
+                    boolean needsWitnesses =
+                            request.getSync() && response.getOutcome() != CommitResponse.Outcome.OUTCOME_REJECTED;
+                    return needsWitnesses
+                            ? waitUntilVisible(request, response.getVersion()).thenApply(_ -> response)
+                            : CompletableFuture.completedFuture(response);
+                });
     }
 
     /** @param workerChanged whether the report is the first of its process, or the first since it caught up */
@@ -145,6 +151,20 @@ final class ServingLeader {
     private void changeWitnesses(Operation operation) {
         runningWitnessChange = runtime.log().appendOperations(List.of(operation));
         runningWitnessChange.thenRunAsync(this::updateWitnesses, scheduler);
+    }
+
+    /** A commit that can never fit is rejected for good, unless another leader may have applied an earlier copy. */
+    private static CommitResponse createSizeRefusal(CommitRequest request) {
+        CommitResponse refusal = createRefusal(
+                "the commit has %d bytes of metadata, and the heap of the catalog allows %d bytes at a time"
+                        .formatted(request.getChanges().size(), MAX_PENDING_COMMIT_BYTES));
+        return request.getRetry() || request.getChanges().size() <= MAX_PENDING_COMMIT_BYTES
+                ? refusal
+                : refusal.toBuilder()
+                        .setOutcome(CommitResponse.Outcome.OUTCOME_REJECTED)
+                        .setSqlState(SqlState.PROGRAM_LIMIT_EXCEEDED.getCode())
+                        .setHint("Commit fewer files at a time, or give the catalog a larger heap.")
+                        .build();
     }
 
     private static boolean removesWorkers(CommitRequest request) {

@@ -40,6 +40,7 @@ final class FenceRound {
         PollState state = PollState.COLLECTING;
         int replyCount;
         int caughtUpCount;
+        int emptyCount;
         int failureCount;
         String highestName = "";
         LogPosition highestPosition = LogPosition.getDefaultInstance();
@@ -82,6 +83,7 @@ final class FenceRound {
             target.failureCount++;
         } else {
             target.replyCount++;
+            target.emptyCount += reply.getPosition().getVersion() == 0 ? 1 : 0;
             target.caughtUpCount += reply.getCaughtUp() || !rules.contains(FenceRule.CATCH_UP_AFTER_RESTART) ? 1 : 0;
             if (LogPositions.ORDER.compare(reply.getPosition(), target.highestPosition) > 0) {
                 target.highestName = name;
@@ -92,8 +94,10 @@ final class FenceRound {
         int pendingCount = names.size() - target.replyCount - target.failureCount;
         if (target.caughtUpCount >= WitnessSet.getReadQuorum(names)) {
             catchUp(target);
-        } else if (names.size() == 1 && environment.countWorkers() > 1) {
-            // One old disk could hide that a lone witness has been joined by others.
+        } else if (target.emptyCount >= WitnessSet.getMajority(names)
+                || (names.size() == 1 && environment.countWorkers() > 1)) {
+            // Empty disks may have been the only ones with a commit, and one old disk could hide that a lone witness
+            // has been joined by others.
             failPoll(target);
         } else if (target.replyCount == names.size() && catalogError == null && environment.mayReachCatalog()) {
             target.state = PollState.AWAITING_CATALOG;

@@ -143,7 +143,8 @@ final class CatalogLink implements AutoCloseable {
             endpoint.connection = null;
             endpoint.announcement = LeaderAnnouncement.getDefaultInstance();
             updateLeader();
-            scheduler.schedule(RECONNECT_DELAY, () -> connect(endpoint));
+            scheduler.schedule(
+                    leader == null && mayReachLeader() ? RECONNECT_DELAY : REPORT_INTERVAL, () -> connect(endpoint));
         });
     }
 

@@ -73,7 +73,7 @@ final class CommitAttempt {
             }
             return;
         }
-        if (result.isDone() || leader == addressedLeader) {
+        if (result.isDone() || leader == addressedLeader || !leader.connection().isOpen()) {
             return;
         }
         addressedLeader = leader;
