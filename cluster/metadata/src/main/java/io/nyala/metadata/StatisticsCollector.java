@@ -7,6 +7,10 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds WriteStatistics from the vectors of a write. Confined to one thread. */
 public final class StatisticsCollector {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_RECENT_COUNT = 4096;
+
     private final List<ColumnCollector> collectors;
 
     /** The catalog derives the statistics of partition key columns itself, so columns need not include them. */
@@ -36,6 +43,7 @@ public final class StatisticsCollector {
     private static final class ColumnCollector {
         private final Column column;
         private final HllSketch sketch = new HllSketch(ColumnSketch.LOG_BUCKET_COUNT);
+        private long[] recentHashes = new long[0];
         private long rowCount;
         private long nullCount;
         private @Nullable Object minimum;
@@ -47,6 +55,9 @@ public final class StatisticsCollector {
 
         void addVector(FlatVector vector) {
             rowCount += vector.size();
+            if (recentHashes.length < Math.min(rowCount, MAX_RECENT_COUNT)) {
+                recentHashes = new long[HashCommon.nextPowerOfTwo((int) Math.min(rowCount, MAX_RECENT_COUNT))];
+            }
             int minimumRow = -1;
             int maximumRow = -1;
             for (int row = 0; row < vector.size(); row++) {
@@ -54,7 +65,11 @@ public final class StatisticsCollector {
                     nullCount++;
                     continue;
                 }
-                sketch.update(hashRow(vector, row));
+                long hash = hashRow(vector, row);
+                if (isRecentValue(hash)) {
+                    continue;
+                }
+                sketch.update(hash);
                 if (minimumRow < 0 || compareRows(vector, row, minimumRow) < 0) {
                     minimumRow = row;
                 }
@@ -75,6 +90,15 @@ public final class StatisticsCollector {
                     rowCount, nullCount, minimum, maximum, ByteString.copyFrom(sketch.toCompactByteArray()));
         }
 
+        /** A direct-mapped cache, which spares most values of a column the sketch's hash and two comparisons. */
+        private boolean isRecentValue(long hash) {
+            long entry = HashCommon.mix(hash + 1);
+            int index = (int) entry & (recentHashes.length - 1);
+            boolean isRecent = recentHashes[index] == entry && entry != 0;
+            recentHashes[index] = entry;
+            return isRecent;
+        }
+
         private long hashRow(FlatVector vector, int row) {
             if (vector instanceof LongVector longs) {
                 return longs.values()[row];
@@ -83,7 +107,11 @@ public final class StatisticsCollector {
             } else if (vector instanceof BytesVector bytes) {
                 long hash = 0;
                 int end = bytes.starts()[row] + bytes.lengths()[row];
-                for (int index = bytes.starts()[row]; index < end; index++) {
+                int index = bytes.starts()[row];
+                for (; index <= end - Long.BYTES; index += Long.BYTES) {
+                    hash = HashCommon.mix(hash + 1 + (long) WORDS.get(bytes.data(), index));
+                }
+                for (; index < end; index++) {
                     hash = hash * 1_000_003 + bytes.data()[index];
                 }
                 return hash;

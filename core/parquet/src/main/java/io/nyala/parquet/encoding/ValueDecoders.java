@@ -28,12 +28,11 @@ public final class ValueDecoders {
         } else if (encoding == Encoding.RLE && type == Type.BOOLEAN) {
             return new DictionaryIdDecoder(new HybridDecoder(input.readPrefixedSection(), 1), BOOLEAN_VALUES);
         } else if (encoding == Encoding.DELTA_BINARY_PACKED && isInteger) {
-            long[] values = DeltaDecoding.decodeIntegers(input, maxCount, type == Type.INT32);
-            return new DecodedPageDecoder(new LongVector(values, null, values.length));
+            return new DeltaIntegerDecoder(input, maxCount, type == Type.INT32);
         } else if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY && type == Type.BYTE_ARRAY) {
-            return new DecodedPageDecoder(DeltaDecoding.decodeLengthsAndBytes(input, maxCount));
+            return new DecodedPageDecoder(DeltaBytes.decodeLengthsAndBytes(input, maxCount));
         } else if (encoding == Encoding.DELTA_BYTE_ARRAY && isBinary) {
-            return new DecodedPageDecoder(DeltaDecoding.decodePrefixedBytes(input, maxCount));
+            return new DecodedPageDecoder(DeltaBytes.decodePrefixedBytes(input, maxCount));
         } else if (encoding == Encoding.BYTE_STREAM_SPLIT && valueBytes > 0) {
             return createPlainDecoder(type, valueBytes, interleaveStreams(input, valueBytes), maxCount);
         }

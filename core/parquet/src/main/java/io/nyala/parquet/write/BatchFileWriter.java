@@ -1,19 +1,30 @@
 package io.nyala.parquet.write;
 
+import io.nyala.parquet.encoding.ByteSink;
+import io.nyala.parquet.write.ChunkWriter.WrittenChunk;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
-import io.nyala.vector.FlatVector;
+import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
-import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.apache.parquet.schema.MessageType;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,50 +37,43 @@ public final class BatchFileWriter implements Closeable {
     /** A multiple of the batch size, so that a scan's batches do not span pages. */
     private static final int PAGE_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
 
-    private static final long MAX_ROW_GROUP_BYTES = 32L << 20;
-    private static final int STATISTICS_VALUE_BYTES = 64;
-    private static final ParquetProperties PROPERTIES = ParquetProperties.builder()
-            .withPageRowCountLimit(PAGE_ROW_COUNT)
-            .withMinRowCountForPageSizeCheck(Batch.TARGET_ROW_COUNT)
-            .withMaxRowCountForPageSizeCheck(Batch.TARGET_ROW_COUNT)
-            .withDictionaryPageSize(256 * 1024)
-            .withStatisticsTruncateLength(STATISTICS_VALUE_BYTES)
-            .withColumnIndexTruncateLength(STATISTICS_VALUE_BYTES)
-            .withSizeStatisticsEnabled(false)
-            .withPageWriteChecksumEnabled(true)
-            .build();
+    private static final long MAX_PAGE_BYTES = 2 << 20;
+    private static final long MAX_ROW_GROUP_BYTES = 96L << 20;
+    private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
-    private final List<String> columnNames;
-    private final List<DataType> types;
-    private final MessageType schema;
-    private final ChecksumOutputFile output;
-    private final ParquetFileWriter fileWriter;
-    private @Nullable RowGroup rowGroup;
+    private final List<StoredColumn> columns;
+    private final List<ColumnBuffer> buffers;
+    private final CRC32C checksum = new CRC32C();
+    private final CountingOutput output;
+    private final List<RowGroup> rowGroups = new ArrayList<>();
+    private final List<WrittenChunk> chunks = new ArrayList<>();
+    private int bufferedRowCount;
+    private long bufferedBytes;
     private long rowCount;
 
     /** Creates or replaces the file at path. There must be at least one column. */
     public BatchFileWriter(Path path, List<String> columnNames, List<DataType> types) throws IOException {
-        this.columnNames = columnNames;
-        this.types = types;
-        schema = FileSchemas.createSchema(columnNames, types);
-        output = new ChecksumOutputFile(path);
-        fileWriter = new ParquetFileWriter(
-                output, schema, ParquetFileWriter.Mode.OVERWRITE, MAX_ROW_GROUP_BYTES, 0, null, PROPERTIES);
-        fileWriter.start();
+        columns = IntStream.range(0, types.size())
+                .mapToObj(index -> FileSchemas.createColumn(columnNames.get(index), types.get(index)))
+                .toList();
+        buffers = IntStream.range(0, types.size())
+                .mapToObj(index -> new ColumnBuffer(columns.get(index), types.get(index)))
+                .toList();
+        output = new CountingOutput(new CheckedOutputStream(Files.newOutputStream(path), checksum));
+        output.write(MAGIC);
     }
 
     public void writeBatch(Batch batch) throws IOException {
-        FlatVector[] columns = new FlatVector[types.size()];
-        Arrays.setAll(columns, index -> batch.getColumn(index).toFlat());
         for (int firstRow = 0; firstRow < batch.rowCount(); ) {
-            RowGroup group = rowGroup == null ? new RowGroup() : rowGroup;
-            rowGroup = group;
             int sliceRowCount = Math.min(
-                    batch.rowCount() - firstRow, Batch.TARGET_ROW_COUNT - group.rowCount % Batch.TARGET_ROW_COUNT);
-            group.writeRows(columns, firstRow, sliceRowCount);
+                    batch.rowCount() - firstRow, Batch.TARGET_ROW_COUNT - bufferedRowCount % Batch.TARGET_ROW_COUNT);
+            Batch slice = batch.sliceRows(firstRow, sliceRowCount);
             firstRow += sliceRowCount;
-            rowCount += sliceRowCount;
-            if (group.rowCount == ROW_GROUP_ROW_COUNT || group.columnStore.getBufferedSize() >= MAX_ROW_GROUP_BYTES) {
+            bufferedRowCount += sliceRowCount;
+            for (int index = 0; index < buffers.size(); index++) {
+                buffers.get(index).appendRows(slice.getColumn(index));
+            }
+            if (bufferedRowCount == ROW_GROUP_ROW_COUNT || bufferedBytes >= MAX_ROW_GROUP_BYTES) {
                 flushRowGroup();
             }
         }
@@ -77,22 +81,49 @@ public final class BatchFileWriter implements Closeable {
 
     /** Ends the current row group, if any, which releases its buffers. */
     public void flushRowGroup() throws IOException {
-        if (rowGroup != null) {
-            rowGroup.writeToFile();
-            rowGroup = null;
+        if (bufferedRowCount == 0) {
+            return;
         }
+        ByteSink scratch = new ByteSink();
+        RowGroup rowGroup = new RowGroup(new ArrayList<>(), 0, bufferedRowCount).setFile_offset(output.getPosition());
+        for (ColumnBuffer buffer : buffers) {
+            buffer.sealPage();
+            WrittenChunk chunk = new ChunkWriter(buffer.column, scratch).writeChunk(buffer.pages, output);
+            buffer.pages.clear();
+            chunks.add(chunk);
+            rowGroup.addToColumns(chunk.metadata());
+            rowGroup.setTotal_byte_size(rowGroup.getTotal_byte_size()
+                    + chunk.metadata().getMeta_data().getTotal_uncompressed_size());
+        }
+        rowGroups.add(rowGroup.setTotal_compressed_size(output.getPosition() - rowGroup.getFile_offset()));
+        rowCount += bufferedRowCount;
+        bufferedRowCount = 0;
+        bufferedBytes = 0;
     }
 
     /** Returns the size of the flushed row groups. */
     public long getWrittenBytes() {
-        return output.getPos();
+        return output.getPosition();
     }
 
     public WrittenFile finishFile() throws IOException {
         flushRowGroup();
-        fileWriter.end(FileSchemas.createFooterMetadata(columnNames, types));
+        for (WrittenChunk chunk : chunks) {
+            writePageIndex(chunk);
+        }
+        FileMetaData footer = new FileMetaData(1, FileSchemas.createSchema(columns), rowCount, rowGroups)
+                .setKey_value_metadata(FileSchemas.createFooterMetadata(columns))
+                .setColumn_orders(Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
+                .setCreated_by("nyala version 0.1.0 (build unknown)");
+        long footerPosition = output.getPosition();
+        Util.writeFileMetaData(footer, output);
+        output.write(ByteBuffer.allocate(Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt((int) (output.getPosition() - footerPosition))
+                .array());
+        output.write(MAGIC);
         output.close();
-        return new WrittenFile(output.getPos(), rowCount, output.getChecksum());
+        return new WrittenFile(output.getPosition(), rowCount, (int) checksum.getValue());
     }
 
     @Override
@@ -100,40 +131,50 @@ public final class BatchFileWriter implements Closeable {
         output.close();
     }
 
-    /** The encoded pages of the open row group. */
-    private final class RowGroup {
-        private final ColumnChunkPageWriteStore pageStore = new ColumnChunkPageWriteStore(
-                new SnappyPageCompressor(), schema, PROPERTIES.getAllocator(), STATISTICS_VALUE_BYTES, true);
-        private final ColumnWriteStore columnStore = PROPERTIES.newColumnWriteStore(schema, pageStore);
-        private final VectorWriter[] writers = new VectorWriter[types.size()];
-        private int rowCount;
+    /** Puts a chunk's two indexes side by side, so that one read fetches both. */
+    private void writePageIndex(WrittenChunk chunk) throws IOException {
+        ColumnChunk metadata = chunk.metadata();
+        if (chunk.offsetIndex().getPage_locationsSize() > 1) {
+            metadata.setOffset_index_offset(output.getPosition());
+            Util.writeOffsetIndex(chunk.offsetIndex(), output);
+            metadata.setOffset_index_length((int) (output.getPosition() - metadata.getOffset_index_offset()));
+        }
+        if (chunk.columnIndex() != null) {
+            metadata.setColumn_index_offset(output.getPosition());
+            Util.writeColumnIndex(chunk.columnIndex(), output);
+            metadata.setColumn_index_length((int) (output.getPosition() - metadata.getColumn_index_offset()));
+        }
+    }
 
-        RowGroup() {
-            List<ColumnDescriptor> descriptors = schema.getColumns();
-            Arrays.setAll(writers, index -> {
-                ColumnDescriptor descriptor = descriptors.get(index);
-                return new VectorWriter(types.get(index), descriptor, columnStore.getColumnWriter(descriptor));
-            });
+    /** One column of the open row group. The choice of its encoding waits until all of its pages are known. */
+    private final class ColumnBuffer {
+        final StoredColumn column;
+        final List<PageContent> pages = new ArrayList<>();
+        private final DataType type;
+        private @Nullable VectorBuilder openPage;
+
+        ColumnBuffer(StoredColumn column, DataType type) {
+            this.column = column;
+            this.type = type;
         }
 
-        /** Writes column by column. The slice never crosses a row count at which columnStore checks page sizes. */
-        void writeRows(FlatVector[] columns, int firstRow, int sliceRowCount) {
-            for (int index = 0; index < writers.length; index++) {
-                writers[index].writeRows(columns[index], firstRow, firstRow + sliceRowCount);
+        void appendRows(Vector rows) {
+            int expectedRowCount =
+                    rows.size() < Batch.TARGET_ROW_COUNT && pages.isEmpty() ? rows.size() : PAGE_ROW_COUNT;
+            VectorBuilder page = openPage == null ? VectorBuilder.create(type, expectedRowCount) : openPage;
+            openPage = page;
+            page.appendVector(rows);
+            if (bufferedRowCount % PAGE_ROW_COUNT == 0 || page.getRetainedBytes() > MAX_PAGE_BYTES) {
+                sealPage();
             }
-            for (int row = 0; row < sliceRowCount; row++) {
-                columnStore.endRecord();
-            }
-            rowCount += sliceRowCount;
         }
 
-        void writeToFile() throws IOException {
-            fileWriter.startBlock(rowCount);
-            columnStore.flush();
-            pageStore.flushToFileWriter(fileWriter);
-            fileWriter.endBlock();
-            columnStore.close();
-            pageStore.close();
+        void sealPage() {
+            if (openPage != null) {
+                pages.add(PageContent.fromRows(column, openPage.build()));
+                bufferedBytes += pages.getLast().getRetainedBytes();
+                openPage = null;
+            }
         }
     }
 }

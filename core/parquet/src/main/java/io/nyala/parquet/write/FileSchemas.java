@@ -1,9 +1,7 @@
 package io.nyala.parquet.write;
 
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY;
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
-import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
+import static org.apache.parquet.format.FieldRepetitionType.OPTIONAL;
+import static org.apache.parquet.format.FieldRepetitionType.REPEATED;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -12,89 +10,118 @@ import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.apache.parquet.schema.LogicalTypeAnnotation;
-import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.PrimitiveType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.schema.Type;
-import org.apache.parquet.schema.Types;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.DateType;
+import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.IntType;
+import org.apache.parquet.format.JsonType;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.ListType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.UUIDType;
+import org.jspecify.annotations.Nullable;
 
 /** Maps SQL types to the Parquet types of written files. Every column and list element is optional. */
 final class FileSchemas {
     private static final int MAX_INT32_PRECISION = 9;
+    private static final int FIXED_LENGTH = 16;
 
     private FileSchemas() {}
 
-    static MessageType createSchema(List<String> columnNames, List<DataType> types) {
-        List<Type> fields = new ArrayList<>();
-        for (int index = 0; index < types.size(); index++) {
-            DataType type = types.get(index);
-            String name = columnNames.get(index);
-            fields.add(
-                    type.kind() == TypeKind.ARRAY
-                            ? Types.optionalList()
-                                    .element(createPrimitive(type.getElementType())
-                                            .named("element"))
-                                    .named(name)
-                            : createPrimitive(type).named(name));
+    static StoredColumn createColumn(String name, DataType type) {
+        if (type.kind() != TypeKind.ARRAY) {
+            return new StoredColumn(type, List.of(createPrimitive(type).setName(name)));
         }
-        return new MessageType("schema", fields);
+        SchemaElement list = new SchemaElement(name)
+                .setRepetition_type(OPTIONAL)
+                .setNum_children(1)
+                .setLogicalType(LogicalType.LIST(new ListType()))
+                .setConverted_type(ConvertedType.LIST);
+        SchemaElement repeated =
+                new SchemaElement("list").setRepetition_type(REPEATED).setNum_children(1);
+        DataType elementType = type.getElementType();
+        return new StoredColumn(
+                elementType,
+                List.of(list, repeated, createPrimitive(elementType).setName("element")));
     }
 
-    static Map<String, String> createFooterMetadata(List<String> columnNames, List<DataType> types) {
-        Map<String, String> metadata = new TreeMap<>();
-        metadata.put(FormatExtensions.VERSION_KEY, FormatExtensions.VERSION);
-        for (int index = 0; index < types.size(); index++) {
-            DataType type = types.get(index);
-            DataType leafType = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
-            String key = FormatExtensions.ENCODING_KEY_PREFIX + columnNames.get(index);
-            if (leafType.equals(DataType.NUMERIC)) {
-                metadata.put(key, FormatExtensions.NUMERIC_TEXT);
-            } else if (leafType.kind() == TypeKind.INTERVAL) {
-                metadata.put(key, FormatExtensions.INTERVAL_16);
+    static List<SchemaElement> createSchema(List<StoredColumn> columns) {
+        List<SchemaElement> elements =
+                new ArrayList<>(List.of(new SchemaElement("schema").setNum_children(columns.size())));
+        columns.forEach(column -> elements.addAll(column.path()));
+        return elements;
+    }
+
+    static List<KeyValue> createFooterMetadata(List<StoredColumn> columns) {
+        List<KeyValue> metadata = new ArrayList<>();
+        metadata.add(new KeyValue(FormatExtensions.VERSION_KEY).setValue(FormatExtensions.VERSION));
+        for (StoredColumn column : columns) {
+            KeyValue entry = new KeyValue(FormatExtensions.ENCODING_KEY_PREFIX
+                    + column.path().getFirst().getName());
+            if (column.leafType().equals(DataType.NUMERIC)) {
+                metadata.add(entry.setValue(FormatExtensions.NUMERIC_TEXT));
+            } else if (column.leafType().kind() == TypeKind.INTERVAL) {
+                metadata.add(entry.setValue(FormatExtensions.INTERVAL_16));
             }
         }
         return metadata;
     }
 
-    private static Types.PrimitiveBuilder<PrimitiveType> createPrimitive(DataType type) {
+    private static SchemaElement createPrimitive(DataType type) {
+        TimeUnit micros = TimeUnit.MICROS(new MicroSeconds());
         return switch (type.kind()) {
-            case BOOLEAN -> Types.optional(PrimitiveTypeName.BOOLEAN);
-            case SMALLINT -> Types.optional(INT32).as(LogicalTypeAnnotation.intType(16, true));
-            case INTEGER -> Types.optional(INT32);
-            case BIGINT, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> Types.optional(INT64);
-            case REAL -> Types.optional(PrimitiveTypeName.FLOAT);
-            case DOUBLE -> Types.optional(PrimitiveTypeName.DOUBLE);
-            case NUMERIC -> createNumeric(type);
+            case BOOLEAN -> createElement(Type.BOOLEAN, null, null);
+            case SMALLINT ->
+                createElement(Type.INT32, LogicalType.INTEGER(new IntType((byte) 16, true)), ConvertedType.INT_16);
+            case INTEGER -> createElement(Type.INT32, null, null);
+            case BIGINT, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> createElement(Type.INT64, null, null);
+            case REAL -> createElement(Type.FLOAT, null, null);
+            case DOUBLE -> createElement(Type.DOUBLE, null, null);
+            case NUMERIC -> type.isFixedNumeric() ? createDecimal(type) : createPrimitive(DataType.TEXT);
             case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, UNKNOWN ->
-                Types.optional(BINARY).as(LogicalTypeAnnotation.stringType());
-            case JSON -> Types.optional(BINARY).as(LogicalTypeAnnotation.jsonType());
-            case BYTEA -> Types.optional(BINARY);
-            case DATE -> Types.optional(INT32).as(LogicalTypeAnnotation.dateType());
-            case TIME -> Types.optional(INT64).as(LogicalTypeAnnotation.timeType(false, TimeUnit.MICROS));
-            case TIMESTAMP, TIMESTAMPTZ ->
-                Types.optional(INT64)
-                        .as(LogicalTypeAnnotation.timestampType(type.kind() == TypeKind.TIMESTAMPTZ, TimeUnit.MICROS));
-            case INTERVAL -> Types.optional(FIXED_LEN_BYTE_ARRAY).length(16);
-            case UUID -> Types.optional(FIXED_LEN_BYTE_ARRAY).length(16).as(LogicalTypeAnnotation.uuidType());
+                createElement(Type.BYTE_ARRAY, LogicalType.STRING(new StringType()), ConvertedType.UTF8);
+            case JSON -> createElement(Type.BYTE_ARRAY, LogicalType.JSON(new JsonType()), ConvertedType.JSON);
+            case BYTEA -> createElement(Type.BYTE_ARRAY, null, null);
+            case DATE -> createElement(Type.INT32, LogicalType.DATE(new DateType()), ConvertedType.DATE);
+            case TIME -> createElement(Type.INT64, LogicalType.TIME(new TimeType(false, micros)), null);
+            case TIMESTAMP -> createElement(Type.INT64, LogicalType.TIMESTAMP(new TimestampType(false, micros)), null);
+            case TIMESTAMPTZ ->
+                createElement(
+                        Type.INT64,
+                        LogicalType.TIMESTAMP(new TimestampType(true, micros)),
+                        ConvertedType.TIMESTAMP_MICROS);
+            case INTERVAL -> createElement(Type.FIXED_LEN_BYTE_ARRAY, null, null);
+            case UUID -> createElement(Type.FIXED_LEN_BYTE_ARRAY, LogicalType.UUID(new UUIDType()), null);
             case ARRAY, RECORD ->
                 throw new NyalaException(
                         SqlState.FEATURE_NOT_SUPPORTED, "values of type " + type + " cannot be stored in a table");
         };
     }
 
-    private static Types.PrimitiveBuilder<PrimitiveType> createNumeric(DataType type) {
-        if (!type.isFixedNumeric()) {
-            return Types.optional(BINARY).as(LogicalTypeAnnotation.stringType());
-        }
-        LogicalTypeAnnotation decimal = LogicalTypeAnnotation.decimalType(type.scale(), type.precision());
-        if (type.precision() > DataType.MAX_LONG_PRECISION) {
-            return Types.optional(FIXED_LEN_BYTE_ARRAY).length(16).as(decimal);
-        }
-        return Types.optional(type.precision() <= MAX_INT32_PRECISION ? INT32 : INT64)
-                .as(decimal);
+    private static SchemaElement createDecimal(DataType type) {
+        Type narrowType = type.precision() <= MAX_INT32_PRECISION ? Type.INT32 : Type.INT64;
+        return createElement(
+                        type.precision() > DataType.MAX_LONG_PRECISION ? Type.FIXED_LEN_BYTE_ARRAY : narrowType,
+                        LogicalType.DECIMAL(new DecimalType(type.scale(), type.precision())),
+                        ConvertedType.DECIMAL)
+                .setPrecision(type.precision())
+                .setScale(type.scale());
+    }
+
+    private static SchemaElement createElement(
+            Type type, @Nullable LogicalType logicalType, @Nullable ConvertedType convertedType) {
+        SchemaElement element = new SchemaElement()
+                .setType(type)
+                .setRepetition_type(OPTIONAL)
+                .setLogicalType(logicalType)
+                .setConverted_type(convertedType);
+        return type == Type.FIXED_LEN_BYTE_ARRAY ? element.setType_length(FIXED_LENGTH) : element;
     }
 }

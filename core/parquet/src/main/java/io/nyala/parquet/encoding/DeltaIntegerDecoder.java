@@ -1,0 +1,146 @@
+package io.nyala.parquet.encoding;
+
+import static io.nyala.parquet.ParquetFormatException.checkFormat;
+
+import io.nyala.vector.LongVector;
+
+/** DELTA_BINARY_PACKED: blocks of a minimum delta, and of miniblocks that each have their own bit width. */
+final class DeltaIntegerDecoder implements ValueDecoder {
+    private static final int MAX_BLOCK_SIZE = 1 << 24;
+    private static final int STEP_COUNT = 1024;
+
+    /** With up to 7 bits before it, a wider value does not fit one word. */
+    private static final int MAX_SINGLE_LOAD_WIDTH = 56;
+
+    private final ByteCursor input;
+    private final int unusedBits;
+    private final int miniblockCount;
+    private final int miniblockSize;
+    private long[] scratchValues = new long[0];
+    private int remainingCount;
+    private boolean isAtFirstValue = true;
+    private long lastValue;
+    private long minDelta;
+    private int nextWidthPosition;
+    private int widthsEnd;
+    private int bitWidth;
+    private int miniblockStart;
+    private int miniblockIndex;
+
+    /** @param maxCount the page's value count including NULLs */
+    DeltaIntegerDecoder(ByteCursor input, int maxCount, boolean isInt32) {
+        this.input = input;
+        unusedBits = isInt32 ? Integer.SIZE : 0;
+        long blockSize = input.readVarint();
+        long miniblocks = input.readVarint();
+        long count = input.readVarint();
+        checkFormat(
+                miniblocks > 0
+                        && miniblocks <= blockSize
+                        && blockSize <= MAX_BLOCK_SIZE
+                        && blockSize % (8 * miniblocks) == 0,
+                "a delta block has an invalid size");
+        checkFormat(count >= 0 && count <= maxCount, "a delta page has too many values");
+        miniblockCount = (int) miniblocks;
+        miniblockSize = (int) (blockSize / miniblocks);
+        miniblockIndex = miniblockSize;
+        remainingCount = (int) count;
+        lastValue = input.readZigZag() << unusedBits >> unusedBits;
+    }
+
+    int getRemainingCount() {
+        return remainingCount;
+    }
+
+    @Override
+    public LongVector readValues(int count) {
+        long[] values = new long[count];
+        decodeValues(values, count);
+        return new LongVector(values, null, count);
+    }
+
+    @Override
+    public LongVector readSelectedValues(int count, int[] indexes, int selectedCount) {
+        long[] values = new long[selectedCount];
+        int index = 0;
+        for (int start = 0; start < count; start += STEP_COUNT) {
+            int stepCount = Math.min(STEP_COUNT, count - start);
+            long[] step = scratchValues.length < stepCount ? new long[stepCount] : scratchValues;
+            scratchValues = step;
+            decodeValues(step, stepCount);
+            for (; index < selectedCount && indexes[index] < start + stepCount; index++) {
+                values[index] = step[indexes[index] - start];
+            }
+        }
+        return new LongVector(values, null, selectedCount);
+    }
+
+    @Override
+    public void skipValues(int count) {
+        readSelectedValues(count, new int[0], 0);
+    }
+
+    private void decodeValues(long[] target, int count) {
+        checkFormat(count <= remainingCount, "a page ends before its last value");
+        int index = 0;
+        if (isAtFirstValue && count > 0) {
+            isAtFirstValue = false;
+            target[index++] = lastValue;
+            remainingCount--;
+        }
+        while (index < count) {
+            if (miniblockIndex == miniblockSize) {
+                startMiniblock();
+            }
+            int runCount = Math.min(count - index, miniblockSize - miniblockIndex);
+            if (bitWidth <= MAX_SINGLE_LOAD_WIDTH) {
+                addNarrowDeltas(target, index, index + runCount);
+            } else {
+                addWideDeltas(target, index, index + runCount);
+            }
+            miniblockIndex += runCount;
+            remainingCount -= runCount;
+            index += runCount;
+        }
+        for (index = 0; unusedBits > 0 && index < count; index++) {
+            target[index] = (int) target[index];
+        }
+    }
+
+    private void addNarrowDeltas(long[] target, int from, int to) {
+        byte[] bytes = input.bytes;
+        int start = miniblockStart;
+        int width = bitWidth;
+        long base = minDelta;
+        long mask = (1L << width) - 1;
+        long value = lastValue;
+        for (int index = from, bit = miniblockIndex * width; index < to; index++, bit += width) {
+            value += base + ((LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
+            target[index] = value;
+        }
+        lastValue = value;
+    }
+
+    private void addWideDeltas(long[] target, int from, int to) {
+        for (int index = from; index < to; index++) {
+            lastValue += minDelta
+                    + BitUnpacker.unpackLong(input.bytes, miniblockStart, bitWidth, miniblockIndex + index - from);
+            target[index] = lastValue;
+        }
+    }
+
+    private void startMiniblock() {
+        if (nextWidthPosition == widthsEnd) {
+            minDelta = input.readZigZag();
+            nextWidthPosition = input.skipBytes(miniblockCount);
+            widthsEnd = nextWidthPosition + miniblockCount;
+        }
+        bitWidth = input.bytes[nextWidthPosition++] & 0xFF;
+        checkFormat(bitWidth <= Long.SIZE, "a bit width exceeds 64");
+        // Some writers omit the padding of the last miniblock.
+        long paddedBytes = Math.min((long) miniblockSize / 8 * bitWidth, input.getRemainingBytes());
+        long usedBytes = Math.ceilDiv((long) Math.min(miniblockSize, remainingCount) * bitWidth, 8);
+        miniblockStart = input.skipBytes(Math.max(paddedBytes, usedBytes));
+        miniblockIndex = 0;
+    }
+}

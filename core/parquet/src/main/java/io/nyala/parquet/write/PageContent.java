@@ -1,0 +1,133 @@
+package io.nyala.parquet.write;
+
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.BytesVectorBuilder;
+import io.nyala.vector.DataType;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.Int128Vector;
+import io.nyala.vector.Interval;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.ObjectVector;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one page as levels and physical values.
+ *
+ * @param entryCount the number of levels of each kind
+ * @param repetitionLevels null unless the column is a list
+ * @param definitionLevels null if every entry has a value
+ * @param values those that are not NULL: a BytesVector, or a LongVector, which holds floats as their bits
+ */
+record PageContent(
+        int rowCount,
+        int entryCount,
+        long @Nullable [] repetitionLevels,
+        long @Nullable [] definitionLevels,
+        FlatVector values) {
+    private static final int EMPTY_LIST_LEVEL = 1;
+
+    static PageContent fromRows(StoredColumn column, FlatVector rows) {
+        int rowCount = rows.size();
+        boolean[] nulls = rows.nulls();
+        if (column.isList()) {
+            return fromLists(column, (ObjectVector) rows);
+        } else if (nulls == null) {
+            return new PageContent(rowCount, rowCount, null, null, toPhysical(column.leafType(), rows));
+        }
+        long[] levels = new long[rowCount];
+        int[] valueRows = new int[rowCount];
+        int valueCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int level = nulls[row] ? 0 : 1;
+            levels[row] = level;
+            valueRows[valueCount] = row;
+            valueCount += level;
+        }
+        FlatVector values = toPhysical(column.leafType(), rows.gatherRows(valueRows, valueCount));
+        return new PageContent(rowCount, rowCount, null, levels, values);
+    }
+
+    long getRetainedBytes() {
+        return values.getRetainedBytes() + (definitionLevels == null ? 0 : 8L * entryCount);
+    }
+
+    private static PageContent fromLists(StoredColumn column, ObjectVector rows) {
+        LongArrayList repetitionLevels = new LongArrayList(rows.size());
+        LongArrayList definitionLevels = new LongArrayList(rows.size());
+        VectorBuilder elements = VectorBuilder.create(column.leafType(), rows.size());
+        for (int row = 0; row < rows.size(); row++) {
+            List<?> list = rows.isNull(row) ? List.of() : (List<?>) rows.values()[row];
+            if (list.isEmpty()) {
+                repetitionLevels.add(0);
+                definitionLevels.add(rows.isNull(row) ? 0 : EMPTY_LIST_LEVEL);
+            }
+            int repetitionLevel = 0;
+            for (Object element : list) {
+                repetitionLevels.add(repetitionLevel);
+                repetitionLevel = 1;
+                definitionLevels.add(column.getValueLevel() - (element == null ? 1 : 0));
+                if (element != null) {
+                    elements.appendValue(element);
+                }
+            }
+        }
+        return new PageContent(
+                rows.size(),
+                definitionLevels.size(),
+                repetitionLevels.elements(),
+                definitionLevels.elements(),
+                toPhysical(column.leafType(), elements.build()));
+    }
+
+    private static FlatVector toPhysical(DataType type, FlatVector values) {
+        if (values instanceof LongVector || (values instanceof BytesVector && type.kind() != TypeKind.UUID)) {
+            return values;
+        } else if (values instanceof DoubleVector doubles) {
+            long[] bits = new long[values.size()];
+            for (int row = 0; row < bits.length; row++) {
+                bits[row] = type.kind() == TypeKind.REAL
+                        ? Float.floatToRawIntBits((float) doubles.values()[row])
+                        : Double.doubleToRawLongBits(doubles.values()[row]);
+            }
+            return new LongVector(bits, null, bits.length);
+        }
+        BytesVectorBuilder builder = new BytesVectorBuilder(DataType.BYTEA, values.size());
+        for (int row = 0; row < values.size(); row++) {
+            byte[] bytes = encodeValue(values, row);
+            builder.appendBytes(bytes, 0, bytes.length);
+        }
+        return builder.build();
+    }
+
+    private static byte[] encodeValue(FlatVector values, int row) {
+        ByteBuffer bytes = ByteBuffer.allocate(16);
+        if (values instanceof Int128Vector numbers) {
+            return bytes.putLong(numbers.getHigh(row))
+                    .putLong(numbers.low()[row])
+                    .array();
+        } else if (values instanceof BytesVector text) {
+            UUID uuid = UUID.fromString(text.getString(row));
+            return bytes.putLong(uuid.getMostSignificantBits())
+                    .putLong(uuid.getLeastSignificantBits())
+                    .array();
+        }
+        Object value = ((ObjectVector) values).values()[row];
+        if (value instanceof Interval(int months, int days, long micros)) {
+            return bytes.order(ByteOrder.LITTLE_ENDIAN)
+                    .putInt(months)
+                    .putInt(days)
+                    .putLong(micros)
+                    .array();
+        }
+        return value.toString().getBytes(StandardCharsets.US_ASCII);
+    }
+}
