@@ -79,7 +79,7 @@ record ChunkDictionary(FlatVector entries, List<long[]> pageIds) {
                 if (slots[slot] == 0 && !addKey(slot, values[row])) {
                     return false;
                 }
-                ids[row] = slots[slot] - 1;
+                ids[row] = slots[slot] - 1L;
             }
             return true;
         }
@@ -105,7 +105,7 @@ record ChunkDictionary(FlatVector entries, List<long[]> pageIds) {
                     texts.appendBytes(data, start, length);
                     entries = texts.build();
                 }
-                ids[row] = slots[slot] - 1;
+                ids[row] = slots[slot] - 1L;
             }
             return true;
         }
