@@ -69,6 +69,11 @@ public record TpcdsSuite(double scaleFactor) implements TpcSuite {
                 .replaceAll("(?i)('\\d{4}-\\d\\d-\\d\\d')(?!\\s+AS DATE)", "DATE $1")
                 .replaceAll("(?i)\\bDESC\\b", "DESC NULLS LAST")
                 .strip();
+        if (text.contains("currency_rank")) {
+            // Query 49 ranks by a quotient. The engines round a decimal quotient differently, and so would find other
+            // ties.
+            text = text.replace("DECIMAL(15, 4)", "DOUBLE PRECISION");
+        }
         // PostgreSQL allows an output name in ORDER BY only by itself, not inside an expression.
         Matcher hierarchy = HIERARCHY_DEFINITION.matcher(text);
         return hierarchy.find() ? text.replace("WHEN lochierarchy", "WHEN " + hierarchy.group(1)) : text;

@@ -10,6 +10,7 @@ import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.join.ReorderJoins;
 import io.nyala.optimizer.partition.FoldPartitionExtremes;
 import io.nyala.optimizer.rule.AggregateEagerly;
+import io.nyala.optimizer.rule.CascadeGroupingSets;
 import io.nyala.optimizer.rule.FilterRanksEarly;
 import io.nyala.optimizer.rule.InferPredicates;
 import io.nyala.optimizer.rule.InheritInputOrder;
@@ -31,6 +32,7 @@ import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.SharedScan;
@@ -84,9 +86,15 @@ public final class QueryPlanner {
             plan = sharingRule.rewritePlan(plan);
         }
         applyRule(OptionalRule.SPLIT_DISTINCT_AGGREGATES, new SplitDistinctAggregates(context)::rewritePlan);
-        if (maySharePlans || containsNode(Join.class)) {
+        if (maySharePlans || containsNode(Join.class) || containsNode(Expand.class)) {
             pruneColumns();
-            applyRule(this::planJoins);
+            applyRule(this::orderJoins);
+            applyRule(OptionalRule.CASCADE_GROUPING_SETS, new CascadeGroupingSets(state)::rewritePlan);
+            applyRule(
+                    OptionalRule.AGGREGATE_EAGERLY,
+                    new AggregateEagerly(context, state.estimator(), state.planCost())::rewritePlan);
+            applyRule(OptionalRule.CHOOSE_BUILD_SIDES, new ChooseBuildSides(state)::rewritePlan);
+            applyRule(OptionalRule.DEDUPLICATE_BUILD_SIDES, root -> DeduplicateBuildSides.rewritePlan(root, state));
         }
         applyRule(OptionalRule.PUSH_LIMITS, PushLimits::rewritePlan);
         pruneColumns();
@@ -111,7 +119,7 @@ public final class QueryPlanner {
             applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
         }
         if (containsNode(Join.class)) {
-            applyRule(OptionalRule.PUSH_PREDICATES, SimplifyOuterJoins::rewritePlan);
+            applyRule(OptionalRule.PUSH_PREDICATES, new SimplifyOuterJoins(evaluationContext)::rewritePlan);
             applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
             if (context.isEnabled(OptionalRule.PUSH_PREDICATES)) {
                 FilterSharedPlans.rewritePlans(
@@ -123,8 +131,8 @@ public final class QueryPlanner {
         applyRule(OptionalRule.REMOVE_REDUNDANT_OPERATORS, new RemoveRedundantOperators(state.pruner())::rewritePlan);
     }
 
-    /** Applies the cost-based rules to one tree. They have already been applied to the shared plans that it reads. */
-    private PlanNode planJoins(PlanNode original) {
+    /** Orders the joins of one tree. Those of the shared plans that it reads are already ordered. */
+    private PlanNode orderJoins(PlanNode original) {
         PlanNode root = original;
         if (context.isEnabled(OptionalRule.CHECK_BENEFITS)) {
             root = new InlineSharedPlans(state, sharingRule::isOptional).rewritePlan(root);
@@ -132,16 +140,7 @@ public final class QueryPlanner {
         if (context.isEnabled(OptionalRule.REORDER_JOINS)) {
             root = new ReorderJoins(state.estimator(), state.costModel()).rewritePlan(root);
         }
-        root = PruneColumns.rewritePlan(ExtractJoinKeys.rewritePlan(root, context.columnAllocator()));
-        if (context.isEnabled(OptionalRule.AGGREGATE_EAGERLY)) {
-            root = new AggregateEagerly(context, state.estimator(), state.planCost()).rewritePlan(root);
-        }
-        if (context.isEnabled(OptionalRule.CHOOSE_BUILD_SIDES)) {
-            root = new ChooseBuildSides(state).rewritePlan(root);
-        }
-        return context.isEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES)
-                ? DeduplicateBuildSides.rewritePlan(root, state)
-                : root;
+        return PruneColumns.rewritePlan(ExtractJoinKeys.rewritePlan(root, context.columnAllocator()));
     }
 
     private void pruneColumns() {

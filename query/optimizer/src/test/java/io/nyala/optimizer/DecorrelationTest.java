@@ -62,6 +62,14 @@ final class DecorrelationTest {
     }
 
     @Test
+    void evaluatesAVolatileSubqueryForEachOuterRow() {
+        assertThat(
+                        explainQuery(
+                                "SELECT (SELECT id FROM depots WHERE region_id = r.zone ORDER BY random() LIMIT 1) FROM regions r"))
+                .containsSubsequence("partition by zone, row_number", "random()", "Join on ");
+    }
+
+    @Test
     void doesNotDoubleThePlanWithEachSubquery() {
         String subqueries = IntStream.range(0, 30)
                 .mapToObj("(SELECT max(capacity + %d) FROM depots WHERE region_id < r.id)"::formatted)

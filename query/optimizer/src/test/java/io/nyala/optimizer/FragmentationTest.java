@@ -102,6 +102,15 @@ final class FragmentationTest {
     }
 
     @Test
+    void computesManyGroupsOfARollupFromTheNextFinerSet() {
+        assertThat(explainQuery(
+                        "SELECT avg(weight), count(*) FROM shipments GROUP BY ROLLUP (customer_id, status, depot_id)"))
+                .containsOnlyOnce("Scan shipments")
+                .containsOnlyOnce("output: hash(customer_id)")
+                .doesNotContain("Expand");
+    }
+
+    @Test
     void filtersRanksBeforeTheExchangeOnlyIfNoCallNeedsTheOtherRows() {
         String sql =
                 "SELECT * FROM (SELECT id, %s r FROM shipments WINDOW w AS (PARTITION BY depot_id ORDER BY weight DESC)) t WHERE r <= 3";

@@ -61,6 +61,8 @@ final class PredicateRulesTest {
         String join = "SELECT * FROM depots d FULL JOIN regions r ON r.id = d.region_id WHERE ";
 
         assertThat(explainQuery(join + "zone = 1 AND capacity = 1")).contains("Inner Join");
+        assertThat(explainQuery(join + "coalesce(zone, 0) = 1 AND capacity = 1"))
+                .contains("Inner Join");
         assertThat(explainQuery(join + "capacity = 1")).containsPattern("(Left|Right) Join");
         assertThat(explainQuery(join + "coalesce(zone, 1) = 1 AND capacity IS NULL"))
                 .contains("Full Join");

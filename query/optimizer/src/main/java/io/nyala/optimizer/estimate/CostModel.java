@@ -21,7 +21,7 @@ public final class CostModel {
     private static final double CACHE_MISS_NANOS = 15;
     private static final double TRANSFER_ROW_NANOS = 4;
     private static final double TRANSFER_BYTE_NANOS = 1;
-    private static final double SCAN_VALUE_NANOS = 4;
+    private static final double SCAN_BYTE_NANOS = 0.5;
     private static final double FILE_NANOS = 100_000;
     /** One sender and receiver pair of an exchange, which carries at least one message. */
     private static final double STREAM_NANOS = 40_000;
@@ -66,7 +66,7 @@ public final class CostModel {
     public double estimateReductionSaving(Estimate probe, Estimate keys, Estimate result) {
         double savedRowCount = probe.rowCount() - result.rowCount();
         return savedRowCount / probe.rowCount() * estimateTransfer(probe)
-                + savedRowCount * (PROBE_ROW_NANOS + probe.rowBytes() / Long.BYTES * SCAN_VALUE_NANOS)
+                + savedRowCount * (PROBE_ROW_NANOS + probe.rowBytes() * SCAN_BYTE_NANOS)
                 - estimateBroadcast(probe, keys)
                 - estimateMaterialization(keys);
     }
@@ -147,8 +147,8 @@ public final class CostModel {
         return nodeCount * STAGE_NANOS;
     }
 
-    public double estimateScan(PrunedScan files, int columnCount) {
-        return files.getFileCount() * FILE_NANOS + (double) files.getRowCount() * columnCount * SCAN_VALUE_NANOS;
+    public double estimateScan(PrunedScan files, double rowBytes) {
+        return files.getFileCount() * FILE_NANOS + (double) files.getRowCount() * rowBytes * SCAN_BYTE_NANOS;
     }
 
     public boolean fitsEveryNode(Estimate build) {

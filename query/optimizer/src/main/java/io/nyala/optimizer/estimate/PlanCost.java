@@ -7,6 +7,7 @@ import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Window;
@@ -42,7 +43,9 @@ public final class PlanCost {
         Estimate output = estimator.estimateNode(node);
         return switch (node) {
             case TableScan scan ->
-                costModel.estimateScan(pruner.pruneScan(scan), scan.columns().size());
+                costModel.estimateScan(
+                        pruner.pruneScan(scan),
+                        Estimate.estimateRowBytes(Plans.mapList(scan.columns(), ScanColumn::column)));
             case Join join -> estimateJoin(join) + costModel.estimateOutput(output);
             case Aggregate aggregate ->
                 costModel.estimateAggregate(

@@ -9,6 +9,7 @@ import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
@@ -115,7 +116,7 @@ public final class Fragmenter {
             case Unary unary -> distributeUnary(unary, preference.keys);
             case Join join -> joinDistributor.distributeJoin(join);
             case UnionAll union -> distributeUnion(union);
-            case SharedScan scan -> distributeSharedScan(scan);
+            case SharedScan scan -> distributeSharedScan(scan, preference.keys);
             case RecursiveUnion _ ->
                 Distribution.createUnpartitioned(Branch.createOnCoordinator(PlanTraversal.rewriteInputs(
                         node, input -> gatherPlan(input).branches().getFirst().node())));
@@ -259,11 +260,18 @@ public final class Fragmenter {
     }
 
     /** Fragments a shared plan at its first scan. Its rows stay where they are produced. */
-    private Distribution distributeSharedScan(SharedScan scan) {
+    private Distribution distributeSharedScan(SharedScan scan, List<Column> preferredKeys) {
+        List<Column> sourceColumns = sharedPlans.getSourceColumns(scan);
         Distribution shared = sharedDistributions.get(scan.sharedId());
         if (shared == null) {
             PlanNode plan = sharedPlans.getPlan(scan.sharedId());
-            Distribution rows = distributePlan(plan);
+            List<Column> keys = sharedPlans.getPreferredKeys(scan.sharedId());
+            Distribution rows = distributeForKeys(
+                    plan,
+                    keys.isEmpty()
+                            ? new ColumnRenamer(Plans.zipColumns(scan.outputs(), sourceColumns))
+                                    .renameColumns(preferredKeys)
+                            : keys);
             if (rows.branches().size() > 1) {
                 rows = groupRows(rows, estimator.estimateNode(plan), plan.getOutputColumns());
             }
@@ -271,7 +279,6 @@ public final class Fragmenter {
             sharedDistributions.put(scan.sharedId(), shared);
         }
         SharedScan allColumns = (SharedScan) shared.branches().getFirst().node();
-        List<Column> sourceColumns = sharedPlans.getSourceColumns(scan);
         List<Integer> columnIndexes = Plans.mapList(sourceColumns, allColumns.outputs()::indexOf);
         return shared.addOperator(_ -> new SharedScan(allColumns.sharedId(), scan.outputs(), columnIndexes))
                 .renamePartitioning(scan.outputs(), List.of(List.copyOf(sourceColumns)));

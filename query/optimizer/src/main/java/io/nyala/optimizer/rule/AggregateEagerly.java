@@ -165,8 +165,7 @@ public final class AggregateEagerly {
         }
 
         private PlanNode createPlan(Position position, List<Column> keys) {
-            AggregateRollup rollup = new AggregateRollup(aggregate, context);
-            aggregate.calls().forEach(rollup::addRolledUpCall);
+            AggregateRollup rollup = new AggregateRollup(aggregate.calls(), context);
             Map<Column, Expression> assignments = Plans.createPassThrough(keys);
             Map<Column, Column> argumentColumns = new HashMap<>();
             position.arguments.forEach((argument, value) -> {
@@ -176,13 +175,14 @@ public final class AggregateEagerly {
             });
             List<AggregateCall> calls =
                     Plans.mapList(rollup.getLowerCalls(), new ColumnRenamer(argumentColumns)::renameAggregateCall);
-            List<Column> results = Plans.mapList(calls, call -> call.outputs().getFirst());
+            List<Column> results = rollup.getLowerOutputs();
             PlanNode plan = new Aggregate(
                     Plans.createProject(position.path.getLast(), assignments), keys, calls, AggregateStep.SINGLE);
             for (int index = position.path.size() - 2; index >= 0; index--) {
                 plan = replaceInput(position.path.get(index), position.path.get(index + 1), plan, results);
             }
-            return rollup.createUpperPlan(plan);
+            return rollup.finishResults(
+                    rollup.combineResults(plan, results, aggregate.keys(), List.of()), aggregate.getOutputColumns());
         }
     }
 

@@ -3,69 +3,135 @@ package io.nyala.optimizer.rule;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.FunctionRegistry;
+import io.nyala.function.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.AggregateCalls;
+import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.PlanNode.Project;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Splits an aggregate into a lower level with finer groups and an upper level that combines their results. */
+/**
+ * Computes aggregate calls from intermediate results of finer groups. Intermediate results can be combined any number
+ * of times, and keep their types. An average is carried as a sum and a count.
+ */
 final class AggregateRollup {
     /** The function that combines the results of each function. */
-    private static final Map<String, String> UPPER_NAMES = Map.of(
+    private static final Map<String, String> COMBINING_NAMES = Map.of(
             "count", "sum", "sum", "sum", "min", "min", "max", "max", "bool_and", "bool_and", "bool_or", "bool_or");
 
-    private final Aggregate aggregate;
     private final PlanningContext context;
     private final List<AggregateCall> lowerCalls = new ArrayList<>();
-    private final List<AggregateCall> upperCalls = new ArrayList<>();
-    private final Map<Column, Expression> results;
+    /** The value of each original output in terms of the outputs of lowerCalls. */
+    private final Map<Column, Expression> results = new LinkedHashMap<>();
 
-    AggregateRollup(Aggregate aggregate, PlanningContext context) {
-        this.aggregate = aggregate;
+    /** canRollUp must be true for each of calls. */
+    AggregateRollup(List<AggregateCall> calls, PlanningContext context) {
         this.context = context;
-        this.results = Plans.createPassThrough(aggregate.getOutputColumns());
+        for (AggregateCall call : calls) {
+            Column output = call.outputs().getFirst();
+            results.put(
+                    output,
+                    call.name().equals("avg")
+                            ? createQuotient(addLowerCall("sum", call), addLowerCall("count", call), output.type())
+                            : addLowerCall(call.name(), call));
+        }
     }
 
     static boolean canRollUp(AggregateCall call) {
-        return UPPER_NAMES.containsKey(call.name())
+        DataType type = call.outputs().getFirst().type();
+        // The sum of real values is rounded to real, while their average is not.
+        boolean isExactAverage = call.name().equals("avg")
+                && (type.equals(DataType.NUMERIC)
+                        || call.arguments().getFirst().type().equals(DataType.DOUBLE));
+        return (isExactAverage || COMBINING_NAMES.containsKey(call.name()))
                 && !call.isDistinct()
                 && call.orderBy().isEmpty();
     }
 
+    /** Returns the calls that compute the intermediate results from rows. */
     List<AggregateCall> getLowerCalls() {
         return lowerCalls;
     }
 
-    /** Adds a call for which canRollUp is true to both levels. */
-    void addRolledUpCall(AggregateCall call) {
-        Column output = call.outputs().getFirst();
-        Column lowerResult = context.columnAllocator().allocateColumn(output.name(), output.type());
-        lowerCalls.add(AggregateCalls.replaceOutput(call, lowerResult));
-        String upperName = requireNonNull(UPPER_NAMES.get(call.name()));
-        DataType upperType =
-                FunctionRegistry.getAggregate(upperName, List.of(output.type())).getResultType();
-        Column upperResult = context.columnAllocator().allocateColumn(output.name(), upperType);
-        upperCalls.add(Plans.createAggregateCall(upperName, List.of(lowerResult), null, upperResult));
-        Expression result = upperType.equals(output.type()) ? upperResult : new Cast(upperResult, output.type(), false);
-        results.put(output, AggregateCalls.applyEmptyResult(call, result, context.evaluationContext()));
+    List<Column> getLowerOutputs() {
+        return Plans.mapList(lowerCalls, call -> call.outputs().getFirst());
     }
 
-    void addUpperCall(AggregateCall call) {
-        upperCalls.add(call);
+    /**
+     * Combines the intermediate results inputs by keys. Emits keys, the outputs of otherCalls, and last the combined
+     * intermediate results as new columns.
+     */
+    Project combineResults(PlanNode input, List<Column> inputs, List<Column> keys, List<AggregateCall> otherCalls) {
+        List<AggregateCall> calls = new ArrayList<>(otherCalls);
+        Map<Column, Expression> assignments = Plans.createPassThrough(keys);
+        otherCalls.forEach(call -> assignments.putAll(Plans.createPassThrough(call.outputs())));
+        for (int index = 0; index < inputs.size(); index++) {
+            AggregateCall lowerCall = lowerCalls.get(index);
+            Column column = inputs.get(index);
+            AggregateCall call =
+                    createCall(requireNonNull(COMBINING_NAMES.get(lowerCall.name())), List.of(column), null);
+            calls.add(call);
+            assignments.put(
+                    context.columnAllocator().allocateColumn(lowerCall.name(), column.type()),
+                    AggregateCalls.applyEmptyResult(
+                            lowerCall,
+                            castValue(call.outputs().getFirst(), column.type()),
+                            context.evaluationContext()));
+        }
+        return Plans.createProject(new Aggregate(input, keys, calls, AggregateStep.SINGLE), assignments);
     }
 
-    /** Returns a plan with the outputs of the original aggregate. input emits its keys and the lower results. */
-    PlanNode createUpperPlan(PlanNode input) {
-        return Plans.createProject(new Aggregate(input, aggregate.keys(), upperCalls, AggregateStep.SINGLE), results);
+    /** Returns the intermediate results among the outputs of a plan that emits them last. */
+    List<Column> findResults(PlanNode plan) {
+        List<Column> outputs = plan.getOutputColumns();
+        return outputs.subList(outputs.size() - lowerCalls.size(), outputs.size());
+    }
+
+    /** Emits outputs: those of the original calls from the intermediate results of input, and the others unchanged. */
+    Project finishResults(PlanNode input, List<Column> outputs) {
+        ColumnRenamer renamer = new ColumnRenamer(Plans.zipColumns(getLowerOutputs(), findResults(input)));
+        return new Project(
+                input,
+                outputs,
+                Plans.mapList(
+                        outputs,
+                        output ->
+                                results.containsKey(output) ? renamer.renameExpression(results.get(output)) : output));
+    }
+
+    private Column addLowerCall(String name, AggregateCall original) {
+        lowerCalls.add(createCall(name, original.arguments(), original.filter()));
+        return lowerCalls.getLast().outputs().getFirst();
+    }
+
+    private AggregateCall createCall(String name, List<Column> arguments, @Nullable Column filter) {
+        DataType type = FunctionRegistry.getAggregate(name, Plans.mapList(arguments, Column::type))
+                .getResultType();
+        return Plans.createAggregateCall(
+                name, arguments, filter, context.columnAllocator().allocateColumn(name, type));
+    }
+
+    /** The sum is NULL whenever the count is 0, so the division cannot fail. */
+    private static Expression createQuotient(Column sum, Column count, DataType type) {
+        Expression dividend =
+                sum.type().kind().isInteger() ? TypeCoercion.buildExplicitCast(sum, DataType.NUMERIC) : sum;
+        return castValue(FunctionRegistry.resolveOperator("/", List.of(dividend, count)), type);
+    }
+
+    private static Expression castValue(Expression value, DataType type) {
+        return value.type().equals(type) ? value : new Cast(value, type, false);
     }
 }

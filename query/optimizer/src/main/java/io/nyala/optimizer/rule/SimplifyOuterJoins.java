@@ -1,7 +1,13 @@
 package io.nyala.optimizer.rule;
 
+import static io.nyala.function.expression.Expressions.splitConjuncts;
+
+import io.nyala.function.ConstantFolder;
+import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.JoinKind;
@@ -16,18 +22,23 @@ import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanTraversal;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Turns an outer join into an inner one when the operators above it discard its NULL-extended rows. */
 public final class SimplifyOuterJoins {
-    private SimplifyOuterJoins() {}
+    private final EvaluationContext context;
 
-    public static PlanNode rewritePlan(PlanNode root) {
+    public SimplifyOuterJoins(EvaluationContext context) {
+        this.context = context;
+    }
+
+    public PlanNode rewritePlan(PlanNode root) {
         return rewriteNode(root, Set.of());
     }
 
     /** @param rejected the columns in which a NULL makes a row of node irrelevant to the result */
-    private static PlanNode rewriteNode(PlanNode node, Set<Column> rejected) {
+    private PlanNode rewriteNode(PlanNode node, Set<Column> rejected) {
         return switch (node) {
             case Join join -> rewriteJoin(join, rejected);
             case Filter filter -> rewriteInput(filter, addRejected(rejected, filter.condition()));
@@ -43,15 +54,15 @@ public final class SimplifyOuterJoins {
             case Aggregate aggregate ->
                 rewriteInput(aggregate, new HashSet<>(Plans.filterList(aggregate.keys(), rejected::contains)));
             case Sort _, Unnest _ -> rewriteInput((Unary) node, rejected);
-            default -> PlanTraversal.rewriteInputs(node, SimplifyOuterJoins::rewritePlan);
+            default -> PlanTraversal.rewriteInputs(node, this::rewritePlan);
         };
     }
 
-    private static PlanNode rewriteInput(Unary node, Set<Column> rejected) {
+    private PlanNode rewriteInput(Unary node, Set<Column> rejected) {
         return PlanTraversal.replaceInput(node, rewriteNode(node.input(), rejected));
     }
 
-    private static PlanNode rewriteJoin(Join join, Set<Column> rejected) {
+    private PlanNode rewriteJoin(Join join, Set<Column> rejected) {
         JoinKind kind = join.kind();
         if (kind == JoinKind.LEFT || kind == JoinKind.RIGHT || kind == JoinKind.FULL) {
             boolean keepsLeft = kind != JoinKind.RIGHT
@@ -83,8 +94,21 @@ public final class SimplifyOuterJoins {
                 join.mark());
     }
 
-    private static Set<Column> addRejected(Set<Column> rejected, Expression condition) {
+    private Set<Column> addRejected(Set<Column> rejected, Expression condition) {
         Set<Column> columns = Predicates.getNullRejectedColumns(condition);
+        for (Expression conjunct : splitConjuncts(condition)) {
+            // A condition such as coalesce(x, 0) > 0 is not strict, so it is evaluated for NULL.
+            Set<Column> usedColumns = Expressions.getColumns(conjunct);
+            if (usedColumns.size() == 1 && !columns.containsAll(usedColumns)) {
+                Column column = usedColumns.iterator().next();
+                Expression forNull =
+                        Expressions.replaceColumns(conjunct, Map.of(column, new Literal(null, column.type())));
+                if (ConstantFolder.foldConstants(forNull, context) instanceof Literal result
+                        && !result.equals(Literal.TRUE)) {
+                    columns.add(column);
+                }
+            }
+        }
         columns.addAll(rejected);
         return columns;
     }

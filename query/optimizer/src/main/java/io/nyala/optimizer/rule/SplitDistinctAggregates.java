@@ -93,11 +93,14 @@ public final class SplitDistinctAggregates {
             List<AggregateCall> plainCalls) {
         Set<Column> lowerKeys = new LinkedHashSet<>(aggregate.keys());
         lowerKeys.addAll(distinctCalls.getKey());
-        AggregateRollup rollup = new AggregateRollup(aggregate, context);
-        plainCalls.forEach(rollup::addRolledUpCall);
-        distinctCalls.getValue().forEach(call -> rollup.addUpperCall(removeDistinct(call)));
-        return rollup.createUpperPlan(
-                new Aggregate(aggregate.input(), List.copyOf(lowerKeys), rollup.getLowerCalls(), AggregateStep.SINGLE));
+        AggregateRollup rollup = new AggregateRollup(plainCalls, context);
+        PlanNode lower =
+                new Aggregate(aggregate.input(), List.copyOf(lowerKeys), rollup.getLowerCalls(), AggregateStep.SINGLE);
+        List<AggregateCall> upperCalls =
+                Plans.mapList(distinctCalls.getValue(), SplitDistinctAggregates::removeDistinct);
+        return rollup.finishResults(
+                rollup.combineResults(lower, rollup.getLowerOutputs(), aggregate.keys(), upperCalls),
+                aggregate.getOutputColumns());
     }
 
     /**

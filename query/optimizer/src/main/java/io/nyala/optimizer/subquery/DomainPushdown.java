@@ -40,7 +40,6 @@ import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.plan.WindowCall;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -257,13 +256,6 @@ final class DomainPushdown {
     private Bound bindLimit(RowOrder order, long offset, long rowCount) {
         Bound input = bindPlan(order.node());
         Column rowNumber = allocator.allocateColumn("row_number", DataType.BIGINT);
-        WindowCall.Frame frame = new WindowCall.Frame(
-                WindowCall.FrameUnit.RANGE,
-                new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
-                new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, null),
-                WindowCall.Exclusion.NO_OTHERS,
-                null);
-        WindowCall call = new WindowCall("row_number", List.of(), null, frame, rowNumber);
         List<Expression> conjuncts = new ArrayList<>();
         if (offset > 0) {
             conjuncts.add(new Comparison(ComparisonOperator.GREATER, rowNumber, new Literal(offset, DataType.BIGINT)));
@@ -273,7 +265,7 @@ final class DomainPushdown {
                     ComparisonOperator.LESS_OR_EQUAL, rowNumber, new Literal(offset + rowCount, DataType.BIGINT)));
         }
         return input.withNode(
-                Plans.addFilter(new Window(input.node, input.bindings, order.keys(), List.of(call)), conjuncts));
+                Plans.addFilter(Plans.numberRows(input.node, input.bindings, order.keys(), rowNumber), conjuncts));
     }
 
     private Bound bindJoin(Join join) {

@@ -15,6 +15,8 @@ import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Builds the domain of a subquery: the distinct values, or a superset of them, of the outer columns that it uses. */
@@ -26,9 +28,19 @@ final class DomainSource {
 
     DomainSource(PlanNode outer, PlanNode subquery, SharedPlans sharedPlans, ColumnAllocator allocator) {
         this.outer = outer;
-        this.columns = List.copyOf(Correlation.findReferences(subquery, Plans.getOutputSet(outer)));
+        this.columns = new ArrayList<>(Correlation.findReferences(subquery, Plans.getOutputSet(outer)));
         this.sharedPlans = sharedPlans;
         this.allocator = allocator;
+        if (PlanProperties.isVolatile(subquery)) {
+            // Outer rows with equal values must get independent results, so each is a domain value of its own.
+            if (!PlanProperties.isSelfContained(outer)) {
+                throw new NyalaException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "a correlated subquery with a volatile function is not supported inside another correlated subquery or a recursive query");
+            }
+            columns.add(allocator.allocateColumn("row_number", DataType.BIGINT));
+            this.outer = Plans.numberRows(outer, List.of(), List.of(), columns.getLast());
+        }
     }
 
     List<Column> getColumns() {

@@ -54,7 +54,8 @@ record LiftedPredicates(PlanNode node, List<Expression> predicates) {
 
     private static @Nullable LiftedPredicates liftFromProject(Project project, Set<Column> outerColumns) {
         if (Correlation.hasOwnReference(project, outerColumns)
-                || NodeExpressions.containsExpression(project, Predicates::needsGuard)) {
+                || NodeExpressions.containsExpression(
+                        project, value -> Predicates.needsGuard(value) || FunctionRegistry.isVolatile(value))) {
             return null;
         }
         LiftedPredicates input = liftPredicates(project.input(), outerColumns);

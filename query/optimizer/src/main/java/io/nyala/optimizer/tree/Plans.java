@@ -18,6 +18,9 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.Values;
+import io.nyala.plan.PlanNode.Window;
+import io.nyala.plan.SortKey;
+import io.nyala.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -123,6 +126,18 @@ public final class Plans {
 
     public static Aggregate createDistinct(PlanNode input, List<Column> columns) {
         return new Aggregate(input, columns, List.of(), AggregateStep.SINGLE);
+    }
+
+    /** Appends row_number() as output. */
+    public static Window numberRows(PlanNode input, List<Column> partitionBy, List<SortKey> orderBy, Column output) {
+        WindowCall.Frame frame = new WindowCall.Frame(
+                WindowCall.FrameUnit.RANGE,
+                new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
+                new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, null),
+                WindowCall.Exclusion.NO_OTHERS,
+                null);
+        return new Window(
+                input, partitionBy, orderBy, List.of(new WindowCall("row_number", List.of(), null, frame, output)));
     }
 
     public static AggregateCall createAggregateCall(

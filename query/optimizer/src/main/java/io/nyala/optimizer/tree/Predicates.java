@@ -161,11 +161,19 @@ public final class Predicates {
      */
     public static boolean needsGuard(Expression expression) {
         return switch (expression) {
-            case Call call when !OVERFLOW_OPERATORS.contains(call.name()) -> FunctionRegistry.canFail(call);
+            case Call call
+            when !OVERFLOW_OPERATORS.contains(call.name()) && !isDivisionByConstant(call) ->
+                FunctionRegistry.canFail(call);
             case Cast cast
             when cast.operand().type().getPhysicalType() == PhysicalType.BYTES -> FunctionRegistry.canFail(cast);
             default -> expression.getChildren().stream().anyMatch(Predicates::needsGuard);
         };
+    }
+
+    private static boolean isDivisionByConstant(Call call) {
+        return (call.name().equals("/") || call.name().equals("%"))
+                && call.arguments().getLast() instanceof Literal(Number divisor, DataType _)
+                && divisor.doubleValue() != 0;
     }
 
     /** Returns a condition on columns that is true whenever condition is; TRUE if there is no better one. */

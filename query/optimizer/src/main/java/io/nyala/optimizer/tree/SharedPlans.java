@@ -5,8 +5,10 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 public final class SharedPlans {
     private final List<PlanNode> plans = new ArrayList<>();
     private final List<List<Column>> columnLists = new ArrayList<>();
+    private final Map<Integer, List<Column>> preferredKeysById = new HashMap<>();
 
     /** Returns the sharedId of plan. */
     public int addPlan(PlanNode plan) {
@@ -38,6 +41,15 @@ public final class SharedPlans {
     /** plan must emit every column that a scan still reads, in any order. */
     public void replacePlan(int sharedId, PlanNode plan) {
         plans.set(sharedId, plan);
+    }
+
+    /** Asks that the plan be partitioned by keys, some of its outputs, if it needs a shuffle anyway. */
+    public void setPreferredKeys(int sharedId, List<Column> keys) {
+        preferredKeysById.put(sharedId, keys);
+    }
+
+    public List<Column> getPreferredKeys(int sharedId) {
+        return preferredKeysById.getOrDefault(sharedId, List.of());
     }
 
     /** Returns a scan of all columns, as outputs. */
