@@ -3,6 +3,7 @@ package io.nyala.benchmark;
 import io.nyala.benchmark.client.ClientPathsCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
+import io.nyala.benchmark.kernel.OperatorCommand;
 import io.nyala.benchmark.metadata.MetadataCommand;
 import io.nyala.benchmark.tpc.TpcCommand;
 import picocli.CommandLine;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Command;
             FreightCommand.class,
             MetadataCommand.class,
             KernelCommand.class,
+            OperatorCommand.class,
             TpcCommand.class,
         })
 public final class BenchmarkCommand {

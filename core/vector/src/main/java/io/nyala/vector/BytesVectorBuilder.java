@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** Copies the bytes of each value, so the result does not keep its sources reachable. */
 public final class BytesVectorBuilder extends VectorBuilder {
+    private static final int MAX_EXTRAPOLATED_BYTES = 256 * 1024;
+
     private byte[] data = new byte[0];
     private int dataLength;
     private int[] starts;
@@ -48,6 +50,10 @@ public final class BytesVectorBuilder extends VectorBuilder {
         for (int index = 0; index < rowCount; index++) {
             byteCount += vector.lengths()[rows[index]];
         }
+        if (data.length == 0 && rowCount > 0) {
+            // The remaining rows probably have the same average length; one allocation then replaces several copies.
+            reserveBytes(Math.min(byteCount * capacity / rowCount * 9 / 8, MAX_EXTRAPOLATED_BYTES));
+        }
         reserveBytes(byteCount);
         for (int index = 0; index < rowCount; index++) {
             setValue(size + index, vector.data(), vector.starts()[rows[index]], vector.lengths()[rows[index]]);
@@ -60,7 +66,8 @@ public final class BytesVectorBuilder extends VectorBuilder {
         lengths = Arrays.copyOf(lengths, newCapacity);
     }
 
-    private void reserveBytes(long byteCount) {
+    /** Makes room for byteCount more bytes of values. */
+    public void reserveBytes(long byteCount) {
         if (byteCount > data.length - dataLength) {
             data = Arrays.copyOf(data, getGrownCapacity(data.length, dataLength + byteCount));
         }

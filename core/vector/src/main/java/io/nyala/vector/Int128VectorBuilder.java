@@ -4,17 +4,17 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 public final class Int128VectorBuilder extends VectorBuilder {
     private long[] low;
-    private long[] high;
-    /** Nonzero once a value that does not fit in 64 bits has been appended. */
-    private long wideBits;
+
+    /** Null until a value that does not fit in 64 bits is appended. */
+    private long @Nullable [] high;
 
     public Int128VectorBuilder(DataType type, int capacity) {
         super(type, capacity);
         low = new long[capacity];
-        high = new long[capacity];
     }
 
     public void appendInt128(long highBits, long lowBits) {
@@ -24,12 +24,12 @@ public final class Int128VectorBuilder extends VectorBuilder {
 
     @Override
     public Int128Vector build() {
-        return new Int128Vector(low, wideBits == 0 ? null : high, nulls, size);
+        return new Int128Vector(low, high, nulls, size);
     }
 
     @Override
     public long getRetainedBytes() {
-        return capacity * 17L;
+        return capacity * (high == null ? 9L : 17L);
     }
 
     @Override
@@ -43,6 +43,13 @@ public final class Int128VectorBuilder extends VectorBuilder {
     @Override
     void copyValues(FlatVector source, int[] rows, int rowCount) {
         Int128Vector vector = (Int128Vector) source;
+        if (high == null && vector.high() == null) {
+            long[] sourceValues = vector.low();
+            for (int index = 0; index < rowCount; index++) {
+                low[size + index] = sourceValues[rows[index]];
+            }
+            return;
+        }
         for (int index = 0; index < rowCount; index++) {
             setValue(size + index, vector.getHigh(rows[index]), vector.low()[rows[index]]);
         }
@@ -51,12 +58,17 @@ public final class Int128VectorBuilder extends VectorBuilder {
     @Override
     void resizeArrays(int newCapacity) {
         low = Arrays.copyOf(low, newCapacity);
-        high = Arrays.copyOf(high, newCapacity);
+        high = high == null ? null : Arrays.copyOf(high, newCapacity);
     }
 
     private void setValue(int row, long highBits, long lowBits) {
         low[row] = lowBits;
-        high[row] = highBits;
-        wideBits |= highBits ^ (lowBits >> 63);
+        if (high == null && highBits != lowBits >> 63) {
+            high = new long[capacity];
+            Arrays.setAll(high, index -> low[index] >> 63);
+        }
+        if (high != null) {
+            high[row] = highBits;
+        }
     }
 }

@@ -102,6 +102,17 @@ public final class Batches {
         };
     }
 
+    /** Writes the rows at which flags equals selectedFlag to selectedRows, and returns their count. */
+    public static int selectRows(boolean[] flags, int rowCount, boolean selectedFlag, int[] selectedRows) {
+        int inversion = selectedFlag ? 0 : 1;
+        int selectedCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            selectedRows[selectedCount] = row;
+            selectedCount += (flags[row] ? 1 : 0) ^ inversion;
+        }
+        return selectedCount;
+    }
+
     /** Writes the rows at which the boolean vector is true to selectedRows, and returns their count. */
     public static int selectTrueRows(Vector vector, int rowCount, int[] selectedRows) {
         LongVector flags = (LongVector) vector.toFlat();
@@ -144,6 +155,21 @@ public final class Batches {
         return new Batch(columns, batch.rowCount());
     }
 
+    /** Returns the total length of the strings in batch. */
+    static long getStringBytes(Batch batch) {
+        long byteCount = 0;
+        for (Vector column : batch.columns()) {
+            byteCount += getStringBytes(column);
+        }
+        return byteCount;
+    }
+
+    static long getStringBytes(Vector vector) {
+        return getValues(vector) instanceof BytesVector strings
+                ? sumLengths(strings, getValueIndexes(vector), vector.size())
+                : 0;
+    }
+
     /** Estimates the heap bytes of a compact batch, whose dictionaries other batches share. */
     public static long getOwnedBytes(Batch batch) {
         long byteCount = 32;
@@ -166,7 +192,7 @@ public final class Batches {
                 && strings.data().length <= MAX_SHARED_DICTIONARY_BYTES;
     }
 
-    static long sumLengths(BytesVector strings, int[] rows, int rowCount) {
+    private static long sumLengths(BytesVector strings, int[] rows, int rowCount) {
         int[] lengths = strings.lengths();
         long byteCount = 0;
         for (int index = 0; index < rowCount; index++) {

@@ -1,15 +1,13 @@
 package io.nyala.execution.buffer;
 
-import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVectorBuilder;
 import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates the values of one column. Strings stay dictionary-encoded while their dictionaries are small. */
@@ -19,6 +17,7 @@ public final class ColumnBuffer {
 
     private final DataType type;
     private final int expectedRowCount;
+    private final long expectedStringBytes;
     private @Nullable VectorBuilder flatValues;
 
     /** The distinct dictionary instances so far, concatenated, and the offset of each in the concatenation. */
@@ -29,21 +28,11 @@ public final class ColumnBuffer {
     private int[] ids = NO_IDS;
     private int idCount;
 
-    public ColumnBuffer(DataType type, int expectedRowCount) {
+    /** @param expectedStringBytes the total length of the strings, or 0 to extrapolate it from the first rows */
+    public ColumnBuffer(DataType type, int expectedRowCount, long expectedStringBytes) {
         this.type = type;
         this.expectedRowCount = expectedRowCount;
-    }
-
-    /** Returns the values at columnIndex of all batches, which have rowCount rows together. */
-    public static Vector concatenateColumn(List<Batch> batches, int columnIndex, DataType type, int rowCount) {
-        if (batches.size() == 1) {
-            return batches.getFirst().getColumn(columnIndex);
-        }
-        ColumnBuffer buffer = new ColumnBuffer(type, rowCount);
-        for (Batch batch : batches) {
-            buffer.appendRows(batch.getColumn(columnIndex), RowRanges.getSequence(batch.rowCount()), batch.rowCount());
-        }
-        return buffer.build();
+        this.expectedStringBytes = expectedStringBytes;
     }
 
     public void appendRows(Vector source, int[] rows, int rowCount) {
@@ -56,6 +45,9 @@ public final class ColumnBuffer {
         }
         if (flatValues == null) {
             VectorBuilder builder = VectorBuilder.create(type, expectedRowCount);
+            if (builder instanceof BytesVectorBuilder strings) {
+                strings.reserveBytes(expectedStringBytes);
+            }
             if (idCount > 0) {
                 builder.appendVector(build());
             }

@@ -3,8 +3,10 @@ package io.nyala.execution.buffer;
 import io.nyala.execution.hash.KeyHasher;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
+import io.nyala.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ public final class RowPartitioner implements AutoCloseable {
     private static final int MAX_BUFFERED_ROW_COUNT = 128 * 1024;
     private static final int MIN_BATCH_ROW_COUNT = 512;
     private static final long MAX_BATCH_BYTES = 1 << 20;
+    private static final long MAX_INPUT_BYTES = 4 << 20;
 
     private final List<DataType> types;
     private final int[] keyIndexes;
@@ -21,6 +24,10 @@ public final class RowPartitioner implements AutoCloseable {
     private final PartitionConsumer consumer;
     private final MemoryReservation reservation;
     private final @Nullable BatchBuffer[] buffers;
+
+    /** The rows of the current batch, by partition. */
+    private final int[][] selections;
+
     private final int batchRowCount;
     private long[] hashes = new long[0];
     private boolean hasFilledBuffer;
@@ -44,12 +51,19 @@ public final class RowPartitioner implements AutoCloseable {
         this.reservation = reservation;
         this.consumer = consumer;
         buffers = new BatchBuffer[partitionCount];
+        selections = new int[partitionCount][];
+        Arrays.fill(selections, new int[0]);
         batchRowCount =
                 Math.clamp(MAX_BUFFERED_ROW_COUNT / partitionCount, MIN_BATCH_ROW_COUNT, Batch.TARGET_ROW_COUNT);
     }
 
     public void addBatch(Batch batch) {
         int rowCount = batch.rowCount();
+        if (rowCount > 1 && Batches.getStringBytes(batch) > MAX_INPUT_BYTES) {
+            addBatch(batch.sliceRows(0, rowCount / 2));
+            addBatch(batch.sliceRows(rowCount / 2, rowCount - rowCount / 2));
+            return;
+        }
         if (buffers.length == 1) {
             if (rowCount >= batchRowCount / 2) {
                 flushPartitions();
@@ -58,7 +72,7 @@ public final class RowPartitioner implements AutoCloseable {
                 appendRows(0, batch, RowRanges.getSequence(rowCount), rowCount);
             }
         } else {
-            scatterRows(batch);
+            scatterRows(flattenNumbers(batch));
         }
         long byteCount = 0;
         for (int partition = 0; partition < buffers.length; partition++) {
@@ -85,6 +99,16 @@ public final class RowPartitioner implements AutoCloseable {
         reservation.close();
     }
 
+    /** Buffers hold numbers flat, and one pass per column is cheaper than one per column and partition. */
+    private static Batch flattenNumbers(Batch batch) {
+        Vector[] columns = new Vector[batch.columns().length];
+        for (int index = 0; index < columns.length; index++) {
+            Vector column = batch.getColumn(index);
+            columns[index] = Batches.getValues(column) instanceof BytesVector ? column : column.toFlat();
+        }
+        return new Batch(columns, batch.rowCount());
+    }
+
     private void scatterRows(Batch batch) {
         int rowCount = batch.rowCount();
         if (hashes.length < rowCount) {
@@ -92,8 +116,7 @@ public final class RowPartitioner implements AutoCloseable {
         }
         KeyHasher.hashRows(Batches.selectColumns(batch, keyIndexes), rowCount, seed, hashes);
         int[] counts = new int[buffers.length];
-        int[][] partitionRows = new int[buffers.length][];
-        Arrays.fill(partitionRows, new int[0]);
+        int[][] partitionRows = selections;
         int initialCapacity = rowCount / buffers.length * 5 / 4 + 16;
         long[] rowHashes = hashes;
         for (int row = 0; row < rowCount; row++) {

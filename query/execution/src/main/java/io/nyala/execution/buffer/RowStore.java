@@ -13,6 +13,7 @@ import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,17 +138,24 @@ public final class RowStore implements AutoCloseable {
 
     private Vector concatenateColumn(int columnIndex) {
         List<Batch> storedBatches = getBatches();
-        if (storedBatches.size() > 1 && getRowCount() >= Batch.TARGET_ROW_COUNT) {
-            long columnBytes = getRowCount() * 8L;
-            for (Batch batch : storedBatches) {
-                Vector column = batch.getColumn(columnIndex);
-                if (Batches.getValues(column) instanceof BytesVector strings) {
-                    columnBytes += Batches.sumLengths(strings, Batches.getValueIndexes(column), batch.rowCount());
-                }
-            }
-            reservation.addBytes(columnBytes);
+        if (storedBatches.size() == 1) {
+            return storedBatches.getFirst().getColumn(columnIndex);
         }
-        return ColumnBuffer.concatenateColumn(storedBatches, columnIndex, types.get(columnIndex), getRowCount());
+        long stringBytes = 0;
+        for (Batch batch : storedBatches) {
+            stringBytes +=
+                    batch.getColumn(columnIndex) instanceof BytesVector strings ? Batches.getStringBytes(strings) : 0;
+        }
+        reservation.addBytes(getRowCount() * 8L + stringBytes);
+        ColumnBuffer buffer = new ColumnBuffer(types.get(columnIndex), getRowCount(), stringBytes);
+        long reservedBytes = getRowCount() * 8L + stringBytes;
+        for (Batch batch : storedBatches) {
+            buffer.appendRows(batch.getColumn(columnIndex), RowRanges.getSequence(batch.rowCount()), batch.rowCount());
+            long excessBytes = Math.max(0, buffer.getRetainedBytes() - reservedBytes);
+            reservation.addBytes(excessBytes);
+            reservedBytes += excessBytes;
+        }
+        return buffer.build();
     }
 
     private Batch replaceBatches(Vector[] columns) {

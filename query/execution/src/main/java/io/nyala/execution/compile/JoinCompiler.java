@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Compiles a Join: pipelines that fill a JoinTable, a probe in each pipeline of the left input, and runtime filters. */
@@ -60,7 +59,10 @@ final class JoinCompiler {
         RowStream stream = probe.addOperator(
                 () -> layout.createProbe(table, context), context.statistics(), layout.getOutputColumns());
         if (JoinTable.hasBuildOutput(node.kind())) {
-            return addBuildOutput(compiler, stream, () -> layout.createBuildOutput(table), context);
+            stream = addBuildOutput(compiler, stream, () -> layout.createBuildOutput(table), context);
+        }
+        if (build != null) {
+            stream.getCompletionFuture().thenRun(table::close);
         }
         return node.keys().isEmpty() && node.kind() == JoinKind.INNER
                 ? compiler.parallelizeStream(stream, demand)
@@ -76,9 +78,7 @@ final class JoinCompiler {
     private static RowStream addBuildOutput(
             PipelineCompiler compiler, RowStream probe, Supplier<SourceFactory> source, NodeContext context) {
         List<Pipeline> pipelines = new ArrayList<>(probe.pipelines());
-        CompletableFuture<?> probeFuture = CompletableFuture.allOf(
-                pipelines.stream().map(Pipeline::getCompletionFuture).toArray(CompletableFuture<?>[]::new));
-        pipelines.addAll(compiler.openStreamAfter(probeFuture, source, context, probe.columns())
+        pipelines.addAll(compiler.openStreamAfter(probe.getCompletionFuture(), source, context, probe.columns())
                 .pipelines());
         return new RowStream(pipelines, probe.columns(), false);
     }

@@ -10,6 +10,7 @@ import io.nyala.vector.RowRanges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -37,5 +38,11 @@ record RowStream(List<Pipeline> pipelines, List<Column> columns, boolean isGener
 
     RowStream retainColumns(Set<Column> required) {
         return selectColumns(Columns.retainColumns(columns, required));
+    }
+
+    CompletableFuture<Void> getCompletionFuture() {
+        CompletableFuture<?>[] futures = new CompletableFuture<?>[pipelines.size()];
+        Arrays.setAll(futures, index -> pipelines.get(index).getCompletionFuture());
+        return CompletableFuture.allOf(futures);
     }
 }

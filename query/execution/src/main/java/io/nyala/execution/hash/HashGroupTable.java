@@ -15,12 +15,11 @@ import java.util.List;
  * that differ resume probing.
  */
 final class HashGroupTable implements GroupTable {
-    private static final long TAG_MASK = 0xFFFFFFFF00000000L;
 
     private final MemoryReservation reservation;
     private final VectorBuilder[] keyBuilders;
     private long[] slots = new long[0];
-    private int hashShift;
+
     private int groupCount;
 
     HashGroupTable(List<DataType> keyTypes, MemoryReservation reservation) {
@@ -39,9 +38,7 @@ final class HashGroupTable implements GroupTable {
         long[] hashes = new long[rowCount];
         KeyHasher.hashRows(keys, rowCount, KeyHasher.TABLE_SEED, hashes);
         int[] rowSlots = new int[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            rowSlots[row] = (int) (hashes[row] >>> hashShift);
-        }
+        TaggedSlots.findFirstSlots(slots, hashes, rowCount, rowSlots);
         int[] pendingRows = Arrays.copyOf(RowRanges.getSequence(rowCount), rowCount);
         int pendingCount = rowCount;
         while (pendingCount > 0) {
@@ -68,22 +65,17 @@ final class HashGroupTable implements GroupTable {
     /** Adds the rows whose hash is absent, moves the others to the front of rows, and returns the count of those. */
     private int probeSlots(Vector[] keys, long[] hashes, int[] rowSlots, int[] rows, int rowCount, int[] groupIds) {
         long[] table = slots;
-        int mask = table.length - 1;
+
         int[] newRows = new int[rowCount];
         int newCount = 0;
         int candidateCount = 0;
         for (int index = 0; index < rowCount; index++) {
             int row = rows[index];
-            long tag = hashes[row] & TAG_MASK;
-            int slot = rowSlots[row];
+            int slot = TaggedSlots.findSlot(table, hashes[row], rowSlots[row]);
             long entry = table[slot];
-            while (entry != 0 && (entry & TAG_MASK) != tag) {
-                slot = (slot + 1) & mask;
-                entry = table[slot];
-            }
             if (entry == 0) {
                 newRows[newCount++] = row;
-                entry = tag | (groupCount + newCount);
+                entry = (hashes[row] & TaggedSlots.TAG_MASK) | (groupCount + newCount);
                 table[slot] = entry;
             } else {
                 rows[candidateCount++] = row;
@@ -119,7 +111,7 @@ final class HashGroupTable implements GroupTable {
         int slotCount = SlotCounts.chooseSlotCount(requiredGroupCount);
         reservation.setBytes(getRetainedBytes() * 2 + slotCount * 8L);
         long[] table = new long[slotCount];
-        hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
+        int hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
         for (long entry : slots) {
             if (entry != 0) {
                 int slot = (int) (entry >>> hashShift);

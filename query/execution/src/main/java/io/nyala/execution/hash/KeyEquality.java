@@ -31,6 +31,9 @@ public final class KeyEquality {
                 case LongVector longs
                 when !hasNulls ->
                     markLongs(longs, leftIndexes, (LongVector) rightValues, rightIndexes, pairCount, isDifferent);
+                case LongVector longs ->
+                    markNullableLongs(
+                            longs, leftIndexes, (LongVector) rightValues, rightIndexes, pairCount, isDifferent);
                 case BytesVector strings ->
                     markStrings(strings, leftIndexes, (BytesVector) rightValues, rightIndexes, pairCount, isDifferent);
                 default -> markValues(leftValues, leftIndexes, rightValues, rightIndexes, pairCount, isDifferent);
@@ -58,6 +61,21 @@ public final class KeyEquality {
         boolean hasDifference = false;
         for (int pair = 0; pair < pairCount; pair++) {
             if (leftValues[leftRows[pair]] != rightValues[rightRows[pair]]) {
+                isDifferent[pair] = true;
+                hasDifference = true;
+            }
+        }
+        return hasDifference;
+    }
+
+    private static boolean markNullableLongs(
+            LongVector left, int[] leftRows, LongVector right, int[] rightRows, int pairCount, boolean[] isDifferent) {
+        boolean hasDifference = false;
+        for (int pair = 0; pair < pairCount; pair++) {
+            int leftNull = left.isNull(leftRows[pair]) ? 1 : 0;
+            int rightNull = right.isNull(rightRows[pair]) ? 1 : 0;
+            long difference = left.values()[leftRows[pair]] ^ right.values()[rightRows[pair]];
+            if (((difference & (leftNull - 1L)) | (leftNull ^ rightNull)) != 0) {
                 isDifferent[pair] = true;
                 hasDifference = true;
             }

@@ -3,6 +3,7 @@ package io.nyala.execution.hash;
 import io.nyala.execution.buffer.Batches;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.BytesVector;
+import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
@@ -36,7 +37,11 @@ public final class KeyHasher {
     public static void hashRows(Vector[] keys, int rowCount, long seed, long[] hashes) {
         Arrays.fill(hashes, 0, rowCount, seed);
         for (Vector key : keys) {
-            combineWords(getWords(key, rowCount), rowCount, hashes);
+            if (key instanceof ConstantVector constant) {
+                combineWord(getFlatWords(constant.value(), 1)[0], rowCount, hashes);
+            } else {
+                combineWords(getWords(key, rowCount), rowCount, hashes);
+            }
         }
     }
 
@@ -69,6 +74,12 @@ public final class KeyHasher {
         return word;
     }
 
+    private static void combineWord(long word, int rowCount, long[] hashes) {
+        for (int row = 0; row < rowCount; row++) {
+            hashes[row] = mixWord(Long.rotateLeft(hashes[row], 32) ^ word);
+        }
+    }
+
     private static void combineWords(long[] words, int rowCount, long[] hashes) {
         for (int row = 0; row < rowCount; row++) {
             hashes[row] = mixWord(Long.rotateLeft(hashes[row], 32) ^ words[row]);
@@ -89,6 +100,9 @@ public final class KeyHasher {
         if (nulls == null && key instanceof LongVector vector) {
             return vector.values();
         }
+        if (nulls == null && key instanceof Int128Vector vector && vector.high() == null) {
+            return vector.low();
+        }
         long[] words = new long[rowCount];
         switch (key) {
             case LongVector vector -> System.arraycopy(vector.values(), 0, words, 0, rowCount);
@@ -96,7 +110,9 @@ public final class KeyHasher {
             case DoubleVector vector ->
                 Arrays.setAll(words, row -> Double.doubleToLongBits(vector.values()[row] + 0.0));
             case Int128Vector vector ->
-                Arrays.setAll(words, row -> vector.low()[row] + vector.getHigh(row) * MULTIPLIER);
+                Arrays.setAll(
+                        words,
+                        row -> vector.low()[row] + (vector.getHigh(row) - (vector.low()[row] >> 63)) * MULTIPLIER);
             case ObjectVector vector -> Arrays.setAll(words, row -> Values.hashValue(vector.values()[row]));
         }
         if (nulls != null) {

@@ -1,23 +1,34 @@
 package io.nyala.execution.hash;
 
+import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.vector.ArrayGather;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The GroupTable of one integer key: linear probing over slots that hold the key itself. */
+/**
+ * The GroupTable of one integer key. Each batch takes the cheapest lookup that the keys so far allow: none while they
+ * arrive in disjoint ascending runs, an array while their range is dense, and otherwise a hash table.
+ */
 final class LongGroupTable implements GroupTable {
+    private static final int MAX_ARRAY_ENTRIES_PER_GROUP = 24;
+    private static final int ARRAY_ENTRIES_PER_ROW = 4;
+    private static final int MAX_ARRAY_ENTRY_COUNT = 8 << 20;
+
     private final MemoryReservation reservation;
+    private final LongGroups groups = new LongGroups();
 
-    /** Pairs of key and group id plus one; 0 marks an empty slot. */
-    private long[] slots = new long[0];
+    /** The last key of each earlier batch by its first key, or null once a batch was not a new ascending run. */
+    private @Nullable TreeMap<Long, Long> runs = new TreeMap<>();
 
-    private int hashShift;
-    private long[] groupKeys = new long[0];
-    private int groupCount;
+    private LongRange keyRange = LongRange.EMPTY;
+    private @Nullable LongGroupIndex index;
     private int nullGroup = -1;
-    private boolean @Nullable [] groupNulls;
+    private int[] missingRows = new int[0];
 
     LongGroupTable(MemoryReservation reservation) {
         this.reservation = reservation;
@@ -25,79 +36,116 @@ final class LongGroupTable implements GroupTable {
 
     @Override
     public void assignGroups(Vector[] keys, int rowCount, int[] groupIds) {
-        if (groupKeys.length - groupCount < rowCount) {
-            growTable((long) groupCount + rowCount);
-        }
         LongVector key = (LongVector) keys[0].toFlat();
-        long[] values = key.values();
         boolean[] nulls = key.nulls();
-        long[] table = slots;
-        int mask = table.length - 1;
-        for (int row = 0; row < rowCount; row++) {
-            if (nulls != null && nulls[row]) {
-                groupIds[row] = getNullGroup();
-                continue;
-            }
-            long value = values[row];
-            int slot = getFirstSlot(value);
-            long entry = table[slot + 1];
-            while (entry != 0 && table[slot] != value) {
-                slot = (slot + 2) & mask;
-                entry = table[slot + 1];
-            }
-            if (entry == 0) {
-                groupKeys[groupCount++] = value;
-                entry = groupCount;
-                table[slot] = value;
-                table[slot + 1] = entry;
-            }
-            groupIds[row] = (int) entry - 1;
+        if (nulls == null) {
+            assignValues(key.values(), rowCount, groupIds);
+            return;
+        }
+        int[] valueRows = new int[rowCount];
+        int valueCount = Batches.selectRows(nulls, rowCount, false, valueRows);
+        int[] valueGroups = new int[valueCount];
+        assignValues(ArrayGather.gatherLongs(key.values(), valueRows, valueCount), valueCount, valueGroups);
+        if (valueCount < rowCount && nullGroup < 0) {
+            groups.reserveGroups(1);
+            nullGroup = groups.addNullGroup();
+        }
+        Arrays.fill(groupIds, 0, rowCount, nullGroup);
+        for (int entry = 0; entry < valueCount; entry++) {
+            groupIds[valueRows[entry]] = valueGroups[entry];
         }
     }
 
     @Override
     public int getGroupCount() {
-        return groupCount;
+        return groups.count;
     }
 
     @Override
     public Vector[] getKeys() {
-        return new Vector[] {new LongVector(groupKeys, groupNulls, groupCount)};
+        return new Vector[] {groups.toVector()};
     }
 
-    private int getFirstSlot(long value) {
-        return (int) (KeyHasher.mixWord(value) >>> hashShift) << 1;
-    }
-
-    private int getNullGroup() {
-        if (nullGroup < 0) {
-            nullGroup = groupCount++;
-            groupNulls = new boolean[groupKeys.length];
-            groupNulls[nullGroup] = true;
+    private void assignValues(long[] values, int rowCount, int[] groupIds) {
+        if (rowCount == 0) {
+            return;
         }
-        return nullGroup;
+        keyRange = keyRange.union(LongRange.of(new LongVector(values, null, rowCount), rowCount));
+        groups.reserveGroups(rowCount);
+        if (!tryAssignRun(values, rowCount, groupIds)) {
+            if (missingRows.length < rowCount) {
+                missingRows = new int[rowCount];
+            }
+            prepareIndex(rowCount).assignGroups(values, rowCount, groupIds, missingRows, groups);
+        }
+        reserveBytes(0);
     }
 
-    private void growTable(long requiredGroupCount) {
-        int slotCount = SlotCounts.chooseSlotCount(requiredGroupCount);
-        reservation.setBytes(slotCount * 21L + slots.length * 8L);
-        long[] oldSlots = slots;
-        long[] table = new long[slotCount * 2];
-        hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
-        int mask = table.length - 1;
-        for (int oldSlot = 0; oldSlot < oldSlots.length; oldSlot += 2) {
-            if (oldSlots[oldSlot + 1] != 0) {
-                int slot = getFirstSlot(oldSlots[oldSlot]);
-                while (table[slot + 1] != 0) {
-                    slot = (slot + 2) & mask;
-                }
-                table[slot] = oldSlots[oldSlot];
-                table[slot + 1] = oldSlots[oldSlot + 1];
+    private boolean tryAssignRun(long[] values, int rowCount, int[] groupIds) {
+        if (runs == null) {
+            return false;
+        }
+        Map.Entry<Long, Long> previousRun = runs.floorEntry(values[rowCount - 1]);
+        int lastGroup = groups.count - 1;
+        boolean continuesLastGroup = lastGroup >= 0 && lastGroup != nullGroup && groups.keys[lastGroup] == values[0];
+        boolean isDisjoint = previousRun == null
+                || previousRun.getValue() < values[0]
+                || (previousRun.getValue() == values[0] && continuesLastGroup);
+        if (!isDisjoint || !isAscending(values, rowCount)) {
+            runs = null;
+            return false;
+        }
+        runs.put(values[0], values[rowCount - 1]);
+        long[] groupKeys = groups.keys;
+        int group = continuesLastGroup ? lastGroup : lastGroup + 1;
+        long previousValue = values[0];
+        for (int row = 0; row < rowCount; row++) {
+            long difference = values[row] ^ previousValue;
+            group += (int) ((difference | -difference) >>> 63);
+            previousValue = values[row];
+            groupKeys[group] = previousValue;
+            groupIds[row] = group;
+        }
+        groups.count = group + 1;
+        return true;
+    }
+
+    private static boolean isAscending(long[] values, int rowCount) {
+        for (int row = 1; row < rowCount; row++) {
+            if (values[row] < values[row - 1]) {
+                return false;
             }
         }
-        slots = table;
-        groupKeys = Arrays.copyOf(groupKeys, slotCount / 2);
-        groupNulls = groupNulls == null ? null : Arrays.copyOf(groupNulls, groupKeys.length);
-        reservation.setBytes(slotCount * 21L);
+        return true;
+    }
+
+    /** Returns an index of all groups that has room for the keys of the next rowCount rows. */
+    private LongGroupIndex prepareIndex(int rowCount) {
+        if (index instanceof ArrayGroupIndex array && array.covers(keyRange)) {
+            return array;
+        }
+        long maxArraySize = (long) groups.count * MAX_ARRAY_ENTRIES_PER_GROUP + (long) rowCount * ARRAY_ENTRIES_PER_ROW;
+        // Only a table that is full is replaced by an array, so that the two do not alternate.
+        if (index instanceof HashedGroupIndex hashed && hashed.hasRoom(groups.count + rowCount)) {
+            return hashed;
+        }
+        if (keyRange.getSize() <= Math.min(maxArraySize, MAX_ARRAY_ENTRY_COUNT)) {
+            reserveBytes(keyRange.getSize() * 6);
+            index = new ArrayGroupIndex(keyRange);
+        } else {
+            int slotCount = SlotCounts.chooseSlotCount((long) groups.count + rowCount);
+            reserveBytes(slotCount * 16L);
+            index = new HashedGroupIndex(slotCount);
+        }
+        for (int group = 0; group < groups.count; group++) {
+            if (group != nullGroup) {
+                index.putGroup(groups.keys[group], group);
+            }
+        }
+        return index;
+    }
+
+    private void reserveBytes(long extraBytes) {
+        reservation.setBytes(groups.keys.length * 9L + (index == null ? 0 : index.getRetainedBytes()) + extraBytes);
     }
 }

@@ -4,6 +4,8 @@ import io.nyala.vector.LongVector;
 
 /** The least and the greatest non-NULL value of a vector. It is empty if minimum exceeds maximum. */
 public record LongRange(long minimum, long maximum) {
+    public static final LongRange EMPTY = new LongRange(Long.MAX_VALUE, Long.MIN_VALUE);
+
     public static LongRange of(LongVector vector, int rowCount) {
         long[] values = vector.values();
         boolean[] nulls = vector.nulls();
@@ -31,5 +33,9 @@ public record LongRange(long minimum, long maximum) {
     public long getSize() {
         long size = maximum - minimum + 1;
         return isEmpty() ? 0 : size > 0 ? size : Long.MAX_VALUE;
+    }
+
+    public LongRange union(LongRange other) {
+        return new LongRange(Math.min(minimum, other.minimum), Math.max(maximum, other.maximum));
     }
 }

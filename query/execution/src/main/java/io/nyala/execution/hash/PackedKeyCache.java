@@ -43,7 +43,9 @@ final class PackedKeyCache implements GroupTable {
     @Override
     public void assignGroups(Vector[] keys, int rowCount, int[] groupIds) {
         clearingBudget = Math.min(clearingBudget + (long) rowCount * ENTRIES_PER_ROW, MAX_ENTRY_COUNT);
-        if (rowCount < MIN_ROW_COUNT || remainingBypassCount > 0) {
+        Vector firstValues = Batches.getValues(keys[0]);
+        boolean isOneInteger = keys.length == 1 && firstValues instanceof LongVector && firstValues.size() >= rowCount;
+        if (isOneInteger || rowCount < MIN_ROW_COUNT || remainingBypassCount > 0) {
             remainingBypassCount = Math.max(0, remainingBypassCount - 1);
             table.assignGroups(keys, rowCount, groupIds);
             return;
@@ -82,10 +84,9 @@ final class PackedKeyCache implements GroupTable {
             FlatVector values = Batches.getValues(keys[column]);
             KeyDomain oldDomain = domains[column];
             KeyDomain domain = null;
-            if (values instanceof LongVector
-                    && (keys[column] == values || keys.length > 1 || values.size() > rowCount)) {
+            if (values instanceof LongVector && keys.length > 1) {
                 keys[column] = keys[column].toFlat();
-                domain = extendRange(oldDomain, LongRange.of((LongVector) keys[column], rowCount), keys.length);
+                domain = extendRange(oldDomain, LongRange.of((LongVector) keys[column], rowCount));
             } else if (keys[column] != values) {
                 domain = oldDomain != null && oldDomain.dictionary() == values
                         ? oldDomain
@@ -109,12 +110,11 @@ final class PackedKeyCache implements GroupTable {
     }
 
     /** Returns oldDomain if it covers range, else a domain that covers both, or null if that is too large. */
-    private static @Nullable KeyDomain extendRange(@Nullable KeyDomain oldDomain, LongRange range, int keyCount) {
+    private static @Nullable KeyDomain extendRange(@Nullable KeyDomain oldDomain, LongRange range) {
         LongRange union = range.isEmpty() ? new LongRange(0, 0) : range;
         if (oldDomain != null && oldDomain.dictionary() == null) {
             LongRange oldRange = new LongRange(oldDomain.minimum(), oldDomain.minimum() + oldDomain.size() - 2);
-            union = new LongRange(
-                    Math.min(range.minimum(), oldRange.minimum()), Math.max(range.maximum(), oldRange.maximum()));
+            union = range.union(oldRange);
             if (union.equals(oldRange)) {
                 return oldDomain;
             }
@@ -124,7 +124,7 @@ final class PackedKeyCache implements GroupTable {
                 || union.maximum() > Long.MAX_VALUE - MAX_ENTRY_COUNT) {
             return null;
         }
-        int margin = (int) union.getSize() / (keyCount == 1 ? 8 : 32);
+        int margin = (int) union.getSize() / 32;
         return new KeyDomain(null, union.minimum() - margin, (int) union.getSize() + 2 * margin + 1);
     }
 

@@ -36,15 +36,6 @@ final class ExistenceJoinOperator implements Operator {
         }
     }
 
-    static int selectRows(boolean[] flags, boolean selectedFlag, int[] selectedRows) {
-        int selectedCount = 0;
-        for (int row = 0; row < flags.length; row++) {
-            selectedRows[selectedCount] = row;
-            selectedCount += flags[row] == selectedFlag ? 1 : 0;
-        }
-        return selectedCount;
-    }
-
     /** A mark is true for a match, NULL for a row with only unknown pairs, and otherwise false. */
     static LongVector createMarks(boolean[] isMatched, boolean[] isPaired) {
         long[] marks = new long[isMatched.length];
@@ -117,7 +108,7 @@ final class ExistenceJoinOperator implements Operator {
                     Batches.joinColumns(columns, new Vector[] {createMarks(isMatched, isPaired)}), batch.rowCount());
         }
         int[] rows = new int[batch.rowCount()];
-        int rowCount = selectRows(isMatched, kind == JoinKind.SEMI, rows);
+        int rowCount = Batches.selectRows(isMatched, rows.length, kind == JoinKind.SEMI, rows);
         return new Batch(rowCount == rows.length ? columns : Batches.gatherColumns(columns, rows, rowCount), rowCount);
     }
 }

@@ -4,6 +4,7 @@ import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.hash.KeyEquality;
 import io.nyala.execution.hash.KeyHasher;
 import io.nyala.execution.hash.SlotCounts;
+import io.nyala.execution.hash.TaggedSlots;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.lang.invoke.MethodHandles;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * the chain plus one. A probe matches a whole batch by hash, and then compares the keys one column at a time.
  */
 final class HashJoinIndex extends JoinIndex {
-    private static final long TAG_MASK = 0xFFFFFFFF00000000L;
+    /** The slots of this many rows stay in the cache between their lookup and their insertion. */
+    private static final int BUILD_STEP_ROW_COUNT = 1024;
+
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final Vector[] buildKeys;
@@ -32,13 +35,22 @@ final class HashJoinIndex extends JoinIndex {
     }
 
     void addRows(int firstRow, int endRow, boolean @Nullable [] isExcluded, boolean isConcurrent) {
-        int rowCount = endRow - firstRow;
-        long[] hashes = new long[rowCount];
-        Vector[] keys = Batches.gatherColumns(buildKeys, RowRanges.getRange(firstRow, rowCount), rowCount);
-        KeyHasher.hashRows(keys, rowCount, KeyHasher.TABLE_SEED, hashes);
-        for (int row = endRow - 1; row >= firstRow; row--) {
-            if (isExcluded == null || !isExcluded[row]) {
-                addRow(row, hashes[row - firstRow], isConcurrent);
+        long[] hashes = new long[Math.min(BUILD_STEP_ROW_COUNT, endRow - firstRow)];
+        int[] firstSlots = new int[hashes.length];
+        for (int stepEnd = endRow; stepEnd > firstRow; stepEnd -= BUILD_STEP_ROW_COUNT) {
+            int stepStart = Math.max(firstRow, stepEnd - BUILD_STEP_ROW_COUNT);
+            int rowCount = stepEnd - stepStart;
+            Vector[] keys = Batches.gatherColumns(buildKeys, RowRanges.getRange(stepStart, rowCount), rowCount);
+            KeyHasher.hashRows(keys, rowCount, KeyHasher.TABLE_SEED, hashes);
+            TaggedSlots.findFirstSlots(slots, hashes, rowCount, firstSlots);
+            for (int row = stepEnd - 1; row >= stepStart; row--) {
+                if (isExcluded == null || !isExcluded[row]) {
+                    addRow(
+                            row,
+                            hashes[row - stepStart] & TaggedSlots.TAG_MASK,
+                            firstSlots[row - stepStart],
+                            isConcurrent);
+                }
             }
         }
     }
@@ -57,7 +69,7 @@ final class HashJoinIndex extends JoinIndex {
         int matchCount = 0;
         for (int index = 0; index < occupiedCount; index++) {
             int row = probeRows[index];
-            int buildRow = (int) table[findSlot(hashes[row], (int) (hashes[row] >>> hashShift))] - 1;
+            int buildRow = (int) table[TaggedSlots.findSlot(slots, hashes[row], (int) (hashes[row] >>> hashShift))] - 1;
             probeRows[matchCount] = row;
             buildRows[matchCount] = buildRow;
             matchCount += ~buildRow >>> 31;
@@ -76,13 +88,12 @@ final class HashJoinIndex extends JoinIndex {
         return verifiedCount;
     }
 
-    private void addRow(int row, long hash, boolean isConcurrent) {
-        long tag = hash & TAG_MASK;
-        int slot = (int) (hash >>> hashShift);
+    private void addRow(int row, long tag, int firstSlot, boolean isConcurrent) {
+        int slot = firstSlot;
         while (true) {
             long entry = (long) SLOTS.getOpaque(slots, slot);
             if (entry != 0
-                    && ((entry & TAG_MASK) != tag
+                    && ((entry & TaggedSlots.TAG_MASK) != tag
                             || !KeyEquality.equalRows(buildKeys, row, buildKeys, (int) entry - 1))) {
                 slot = (slot + 1) & (slots.length - 1);
                 continue;
@@ -101,19 +112,10 @@ final class HashJoinIndex extends JoinIndex {
         }
     }
 
-    /** Returns the first slot from firstSlot that is empty or has the tag of hash. */
-    private int findSlot(long hash, int firstSlot) {
-        int slot = firstSlot;
-        while (((slots[slot] ^ hash) & TAG_MASK) != 0 && slots[slot] != 0) {
-            slot = (slot + 1) & (slots.length - 1);
-        }
-        return slot;
-    }
-
     private int findEqualRow(Vector[] keys, int row, long hash) {
-        int slot = findSlot(hash, (int) (hash >>> hashShift));
+        int slot = TaggedSlots.findSlot(slots, hash, (int) (hash >>> hashShift));
         while (slots[slot] != 0 && !KeyEquality.equalRows(keys, row, buildKeys, (int) slots[slot] - 1)) {
-            slot = findSlot(hash, (slot + 1) & (slots.length - 1));
+            slot = TaggedSlots.findSlot(slots, hash, (slot + 1) & (slots.length - 1));
         }
         return (int) slots[slot] - 1;
     }

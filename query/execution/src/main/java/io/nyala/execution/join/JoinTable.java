@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * keys, which find the pairs whose comparison is unknown: any probe row with build rows whose key is NULL, and probe
  * rows whose key is NULL with any build row.
  */
-public final class JoinTable {
+public final class JoinTable implements AutoCloseable {
     static final int MATCH_PASS = 0;
     static final int NULL_BUILD_KEY_PASS = 1;
     static final int NULL_PROBE_KEY_PASS = 2;
@@ -82,8 +82,7 @@ public final class JoinTable {
     /** Schedules the pipelines that fill this table. Scans must have subscribed to the key filters before. */
     public void scheduleBuild(List<Pipeline> pipelines) {
         SinkFactory sink = store.createSinkFactory(this::buildIndexes);
-        context.group().registerResource(store);
-        context.group().registerResource(reservation);
+        context.group().registerResource(this);
         context.group()
                 .submitAction(Pipeline.schedulePipelines(pipelines, sink, context), () -> readyFuture.complete(null));
     }
@@ -103,6 +102,15 @@ public final class JoinTable {
     /** Returns the row count, which is also the index of the row of NULLs that pads unmatched probe rows. */
     public int getRowCount() {
         return rowCount;
+    }
+
+    /** Drops the rows and indexes. Runtime filters stay usable. */
+    @Override
+    public void close() {
+        vectors = new Vector[0];
+        Arrays.fill(indexes, null);
+        store.close();
+        reservation.close();
     }
 
     int getUnknownKeyIndex() {

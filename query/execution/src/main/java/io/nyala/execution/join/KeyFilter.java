@@ -21,7 +21,7 @@ public final class KeyFilter {
 
     private final CompletableFuture<Void> readyFuture;
     private boolean isSubscribed;
-    private LongRange range = new LongRange(1, 0);
+    private LongRange range = LongRange.EMPTY;
     private @Nullable KeyBitmap bitmap;
     private long @Nullable [] bloomWords;
 

@@ -86,7 +86,7 @@ final class PairJoinOperator implements Operator {
 
     private Batch emitUnmatchedRows(Batch batch, boolean[] flags) {
         int[] probeRows = new int[flags.length];
-        int rowCount = ExistenceJoinOperator.selectRows(flags, false, probeRows);
+        int rowCount = Batches.selectRows(flags, flags.length, false, probeRows);
         int[] buildRows = new int[rowCount];
         Arrays.fill(buildRows, table.getRowCount());
         return createOutput(batch, probeRows, buildRows, rowCount);

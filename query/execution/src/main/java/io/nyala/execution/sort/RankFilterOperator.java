@@ -1,5 +1,6 @@
 package io.nyala.execution.sort;
 
+import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
@@ -8,12 +9,9 @@ import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
-import io.nyala.vector.RowRanges;
-import io.nyala.vector.Vector;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -50,14 +48,10 @@ public final class RankFilterOperator extends MappingOperator {
         int rowCount = batch.rowCount();
         int[] partitionIds = new int[rowCount];
         if (partitionIndexes.length > 0) {
-            Vector[] keys = new Vector[partitionIndexes.length];
-            Arrays.setAll(keys, index -> batch.getColumn(partitionIndexes[index]));
-            partitions.assignGroups(keys, rowCount, partitionIds);
+            partitions.assignGroups(Batches.selectColumns(batch, partitionIndexes), rowCount, partitionIds);
         }
         long[] words = new long[rowCount];
-        SortColumn.createColumns(batch, columns, List.of(node.key()))
-                .getFirst()
-                .loadWords(RowRanges.getSequence(rowCount), 0, rowCount, 0, words);
+        SortColumn.loadLeadingWords(batch, columns, List.of(node.key()), words);
         // The whole batch tightens the bounds before any of its rows is tested.
         for (int row = 0; row < rowCount; row++) {
             addWord(partitionIds[row], words[row]);

@@ -11,6 +11,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.ObjectVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Values;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
@@ -40,6 +41,12 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
             columns.add(new SortColumn(values, key.isDescending(), key.isNullsFirst()));
         }
         return columns;
+    }
+
+    /** Writes the word at depth 0 of the first of keys for each row of batch. A lesser word sorts earlier. */
+    static void loadLeadingWords(Batch batch, List<Column> layout, List<SortKey> keys, long[] words) {
+        SortColumn column = createColumns(batch, layout, keys.subList(0, 1)).getFirst();
+        column.loadWords(RowRanges.getSequence(batch.rowCount()), 0, batch.rowCount(), 0, words);
     }
 
     /** Writes the word at depth of each of rows[from..to) to words[from..to). May reorder those rows. */

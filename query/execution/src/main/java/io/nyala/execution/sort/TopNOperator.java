@@ -7,7 +7,6 @@ import io.nyala.execution.pipeline.Operator;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
-import io.nyala.vector.RowRanges;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -95,8 +94,6 @@ public final class TopNOperator implements Operator {
             words = new long[rowCount];
             selectedRows = new int[rowCount];
         }
-        SortColumn leadingKey =
-                SortColumn.createColumns(batch, columns, keys.subList(0, 1)).getFirst();
-        leadingKey.loadWords(RowRanges.getSequence(rowCount), 0, rowCount, 0, words);
+        SortColumn.loadLeadingWords(batch, columns, keys, words);
     }
 }

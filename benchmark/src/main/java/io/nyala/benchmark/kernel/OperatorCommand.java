@@ -1,0 +1,28 @@
+package io.nyala.benchmark.kernel;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.openjdk.jmh.runner.Runner;
+import org.openjdk.jmh.runner.RunnerException;
+import org.openjdk.jmh.runner.options.OptionsBuilder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** Runs OperatorBenchmark under JMH, which prints its table last. */
+@Command(name = "operator", description = "Times grouping, joins, sorting and shuffles on one core.")
+public final class OperatorCommand implements Callable<Integer> {
+    @Parameters(description = "The cases to time; all by default: ${COMPLETION-CANDIDATES}.")
+    private List<OperatorCase> operators = List.of(OperatorCase.values());
+
+    @Override
+    public Integer call() throws RunnerException {
+        new Runner(new OptionsBuilder()
+                        .include(OperatorBenchmark.class.getName())
+                        .param(
+                                "operator",
+                                operators.stream().map(OperatorCase::name).toArray(String[]::new))
+                        .build())
+                .run();
+        return 0;
+    }
+}
