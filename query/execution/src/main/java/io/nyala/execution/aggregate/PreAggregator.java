@@ -45,10 +45,10 @@ final class PreAggregator implements AutoCloseable {
     /** Transfers the table to the caller if it is full or useless. */
     @Nullable
     GroupAggregator takeFullTable() {
-        int groupCount = aggregator == null ? 0 : aggregator.getGroupCount();
-        if (aggregator == null || groupCount < Batch.TARGET_ROW_COUNT) {
+        if (aggregator == null) {
             return null;
         }
+        int groupCount = aggregator.getGroupCount();
         double groupsPerRow = (double) groupCount / aggregatedRowCount;
         boolean isFull = groupCount >= MAX_GROUP_COUNT || aggregator.getRetainedBytes() >= MAX_RETAINED_BYTES;
         boolean isUseless = isFull

@@ -5,23 +5,24 @@ import io.nyala.function.AggregateFunction;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.Batch;
+import io.nyala.vector.BatchCodec;
+import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.ObjectVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps every input row, in order, for aggregates that need all values of a group. The leading arguments are
- * collected. The others are parameters that are equal within a group, so one value of each is kept. A state is one
- * array per collected argument, followed by the parameters.
+ * collected. The others are parameters that are equal within a group, so one value of each is kept. A state is the
+ * collected rows as an encoded batch, or NULL if there are none, followed by the parameters.
  */
 public final class CollectingAccumulator implements Accumulator {
     /** Computes the result of a group with at least one row. */
@@ -47,10 +48,8 @@ public final class CollectingAccumulator implements Accumulator {
 
         @Override
         public List<DataType> getStateTypes() {
-            return IntStream.range(0, argumentTypes.size())
-                    .mapToObj(index -> index < collectedCount
-                            ? DataType.ofArray(argumentTypes.get(index))
-                            : argumentTypes.get(index))
+            return Stream.concat(
+                            Stream.of(DataType.BYTEA), argumentTypes.stream().skip(collectedCount))
                     .toList();
         }
 
@@ -84,7 +83,7 @@ public final class CollectingAccumulator implements Accumulator {
 
     @Override
     public void addRows(int @Nullable [] groupIds, int groupCount, Vector[] arguments, int rowCount) {
-        addParameters(groupIds, groupCount, arguments, rowCount);
+        addParameters(groupIds, groupCount, arguments, columns.size(), rowCount);
         int[] rows = Arrays.copyOf(RowRanges.getSequence(rowCount), rowCount);
         int keptCount = definition.skipsNulls && Vectors.canHaveNulls(arguments[0])
                 ? Vectors.removeNulls(arguments[0].toFlat().nulls(), rows, rowCount)
@@ -100,14 +99,17 @@ public final class CollectingAccumulator implements Accumulator {
 
     @Override
     public void mergeStates(int @Nullable [] groupIds, int groupCount, Vector[] states, int rowCount) {
-        addParameters(groupIds, groupCount, states, rowCount);
-        List<DataType> stateTypes = definition.getStateTypes();
+        addParameters(groupIds, groupCount, states, 1, rowCount);
+        BytesVector encodedRows = (BytesVector) states[0].toFlat();
         for (int row = 0; row < rowCount; row++) {
+            if (encodedRows.isNull(row)) {
+                continue;
+            }
             int firstRow = columns.getFirst().size();
+            Batch batch = BatchCodec.decodeBatch(ByteBuffer.wrap(
+                    encodedRows.data(), encodedRows.starts()[row], encodedRows.lengths()[row]));
             for (int index = 0; index < columns.size(); index++) {
-                if (states[index].getValue(stateTypes.get(index), row) instanceof List<?> values) {
-                    values.forEach(columns.get(index)::appendValue);
-                }
+                columns.get(index).appendVector(batch.getColumn(index));
             }
             for (int newRow = firstRow; newRow < columns.getFirst().size(); newRow++) {
                 linkRow(StrictAccumulator.getGroup(groupIds, row), newRow);
@@ -118,15 +120,15 @@ public final class CollectingAccumulator implements Accumulator {
     @Override
     public Vector[] getStates(int firstGroup, int groupCount) {
         reserveGroups(firstGroup + groupCount);
-        Object[][] lists = new Object[columns.size()][groupCount];
-        for (int index = 0; index < groupCount; index++) {
-            FlatVector[] values = gatherGroup(firstGroup + index);
-            for (int column = 0; column < values.length; column++) {
-                lists[column][index] = Vectors.listValues(values[column], definition.argumentTypes.get(column));
-            }
+        VectorBuilder encodedRows = VectorBuilder.create(DataType.BYTEA, groupCount);
+        for (int group = firstGroup; group < firstGroup + groupCount; group++) {
+            encodedRows.appendValue(
+                    rowCounts[group] == 0
+                            ? null
+                            : BatchCodec.encodeBatch(new Batch(gatherGroup(group), rowCounts[group])));
         }
         return Stream.concat(
-                        Arrays.stream(lists).map(values -> new ObjectVector(values, null, groupCount)),
+                        Stream.<Vector>of(encodedRows.build()),
                         parameters.stream().map(parameter -> parameter.getResults(firstGroup, groupCount)))
                 .toArray(Vector[]::new);
     }
@@ -166,12 +168,11 @@ public final class CollectingAccumulator implements Accumulator {
                 + parameters.stream().mapToLong(Accumulator::getRetainedBytes).sum();
     }
 
-    private void addParameters(int @Nullable [] groupIds, int groupCount, Vector[] vectors, int rowCount) {
+    private void addParameters(
+            int @Nullable [] groupIds, int groupCount, Vector[] vectors, int firstIndex, int rowCount) {
         reserveGroups(groupCount);
         for (int index = 0; index < parameters.size(); index++) {
-            parameters
-                    .get(index)
-                    .addRows(groupIds, groupCount, new Vector[] {vectors[columns.size() + index]}, rowCount);
+            parameters.get(index).addRows(groupIds, groupCount, new Vector[] {vectors[firstIndex + index]}, rowCount);
         }
     }
 
