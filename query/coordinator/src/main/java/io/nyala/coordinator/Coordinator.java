@@ -11,6 +11,7 @@ import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.Session;
+import io.nyala.coordinator.session.StatementMemory;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.execution.ExecutionConfig;
@@ -45,6 +46,7 @@ public final class Coordinator implements SessionProvider {
                 fileStore,
                 new QueryRunner(transport, membership, metadata, engine, spoolDirectory),
                 new QueryHistory(transport, membership),
+                new StatementMemory(Runtime.getRuntime().maxMemory() / 4),
                 executionConfig.queryMemoryLimitBytes());
     }
 

@@ -17,4 +17,5 @@ public record Services(
         FileStore fileStore,
         QueryRunner runner,
         QueryHistory history,
+        StatementMemory statementMemory,
         long queryMemoryBytes) {}

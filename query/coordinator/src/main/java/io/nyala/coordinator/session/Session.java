@@ -43,6 +43,7 @@ public final class Session implements ClientSession {
     private final StatementRegistry statements = new StatementRegistry();
     private final PortalRegistry portals = new PortalRegistry();
     private @Nullable Transaction transaction;
+    private long reservedBytes;
 
     public Session(
             Services services,
@@ -62,7 +63,7 @@ public final class Session implements ClientSession {
     public List<Portal> openScript(String sql) {
         statements.removeStatement("");
         portals.closePortal("");
-        List<StatementPortal> scriptPortals = SqlParser.parseStatements(sql).stream()
+        List<StatementPortal> scriptPortals = parseStatements(sql).stream()
                 .map(parsed -> new StatementPortal(
                         this, new PreparedStatement(parsed, List.of()), Parameters.NONE, ResultFormats.TEXT))
                 .toList();
@@ -73,7 +74,7 @@ public final class Session implements ClientSession {
     @Override
     public void prepareStatement(String statementName, String sql, List<DataType> declaredTypes) {
         statements.removeStatement("");
-        List<ParsedStatement> parsed = SqlParser.parseStatements(sql);
+        List<ParsedStatement> parsed = parseStatements(sql);
         if (parsed.size() > 1) {
             throw new NyalaException(
                     SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -299,7 +300,20 @@ public final class Session implements ClientSession {
         }
     }
 
+    /** The memory of the syntax tree stays reserved until the request ends or the next text is parsed. */
+    private List<ParsedStatement> parseStatements(String sql) {
+        releaseStatementMemory();
+        reservedBytes = services.statementMemory().reserveBytes(sql);
+        return SqlParser.parseStatements(sql);
+    }
+
+    private void releaseStatementMemory() {
+        services.statementMemory().releaseBytes(reservedBytes);
+        reservedBytes = 0;
+    }
+
     private void finishRequest() {
+        releaseStatementMemory();
         portals.setScriptPortals(List.of());
         cancellation.finishRequest();
     }

@@ -23,12 +23,15 @@ public final class StatementPortal implements Portal {
     private final PreparedStatement prepared;
     private final Parameters parameters;
     private final ResultFormats formats;
+    /** Null before the statement is described, and after it has run, which frees its plan. */
     private @Nullable Execution execution;
+
+    private Optional<List<ResultColumn>> columns = Optional.empty();
     private @Nullable CommandResult result;
     /** True while the statement runs, and after it has failed. */
     private boolean isUnfinished;
 
-    private record Execution(Command command, StatementContext context, Optional<List<ResultColumn>> columns) {}
+    private record Execution(Command command, StatementContext context) {}
 
     public StatementPortal(Session session, PreparedStatement prepared, Parameters parameters, ResultFormats formats) {
         this.session = session;
@@ -44,7 +47,10 @@ public final class StatementPortal implements Portal {
 
     @Override
     public Optional<List<ResultColumn>> describeColumns() {
-        return isEmptyStatement() ? Optional.empty() : getExecution().columns();
+        if (!isEmptyStatement() && result == null) {
+            getExecution();
+        }
+        return columns;
     }
 
     @Override
@@ -81,6 +87,7 @@ public final class StatementPortal implements Portal {
             result = runStep(current.context(), () -> current.command().execute(current.context()));
             current.context().finishStatement(null);
             isUnfinished = false;
+            execution = null;
         }
         return result;
     }
@@ -102,18 +109,16 @@ public final class StatementPortal implements Portal {
             session.beginStatement(parsed.statement());
             StatementContext context = new StatementContext(session, redactText(parsed), parameters);
             Command command = session.createCommand(parsed.statement());
-            execution = new Execution(
-                    command,
-                    context,
-                    runStep(context, () -> command.describeColumns(context).map(this::checkColumns)));
+            columns = runStep(context, () -> command.describeColumns(context).map(this::checkColumns));
+            execution = new Execution(command, context);
         }
         return execution;
     }
 
-    private List<ResultColumn> checkColumns(List<ResultColumn> columns) {
-        prepared.checkColumns(columns);
-        formats.checkCount(columns.size(), "result columns");
-        return columns;
+    private List<ResultColumn> checkColumns(List<ResultColumn> resultColumns) {
+        prepared.checkColumns(resultColumns);
+        formats.checkCount(resultColumns.size(), "result columns");
+        return resultColumns;
     }
 
     private static <T> T runStep(StatementContext context, Supplier<T> step) {

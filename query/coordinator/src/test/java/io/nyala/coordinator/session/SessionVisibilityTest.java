@@ -164,7 +164,8 @@ class SessionVisibilityTest {
             case "getProcessId" -> 1;
             default -> null;
         });
-        Services services = new Services(metadata, null, null, null, new QueryHistory(transport, null), 0);
+        Services services =
+                new Services(metadata, null, null, null, new QueryHistory(transport, null), new StatementMemory(0), 0);
         return new Session(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);
     }
 

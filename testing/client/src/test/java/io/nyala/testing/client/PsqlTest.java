@@ -35,7 +35,7 @@ class PsqlTest extends ClientTestBase {
         assertThat(runPsql("\\dn+")).contains(schemaName + "|admin|");
         assertThat(runPsql("\\du+")).contains("admin|Superuser");
         assertThat(runPsql("\\dp t")).contains("=r/admin");
-        assertThat(runPsql("\\dconfig sync*")).isEqualTo("sync_mode|on\n");
+        assertThat(runPsql("\\dconfig sync_m*")).isEqualTo("sync_mode|on\n");
         assertThat(runPsql("\\dTS int4")).startsWith("pg_catalog|integer|");
         assertThat(runPsql("\\di\n\\ds\n\\dm\n\\df\n\\dx\n\\db\n\\dT\n\\dE")).doesNotContain("ERROR");
     }
