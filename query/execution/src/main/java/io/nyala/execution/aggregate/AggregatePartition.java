@@ -6,25 +6,23 @@ import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.vector.Batch;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups whose keys fall into one hash partition. Batches queue up until they outnumber the groups, and are then
+ * The groups whose keys fall into one hash partition. Batches queue up until they are half as large as the table, and are then
  * aggregated together, so the table stays in the cache while it is used and memory stays proportional to the groups.
  * Thread-safe.
  */
 final class AggregatePartition {
-    private static final int MIN_MERGED_ROW_COUNT = 32 * 1024;
+    private static final long MIN_MERGED_BYTES = 256 * 1024;
 
     private final AggregateLayout layout;
     private final NodeContext context;
     private final MemoryReservation queueReservation;
     private final ReentrantLock tableLock = new ReentrantLock();
     private final Queue<QueuedBatch> queue = new ConcurrentLinkedQueue<>();
-    private final AtomicLong queuedRowCount = new AtomicLong();
-    private volatile int groupCount;
+    private volatile long tableBytes;
     private @Nullable GroupAggregator table;
 
     private record QueuedBatch(Batch batch, boolean holdsStates, long byteCount) {}
@@ -40,12 +38,12 @@ final class AggregatePartition {
         long byteCount = Batches.getOwnedBytes(batch);
         queueReservation.addBytes(byteCount);
         queue.add(new QueuedBatch(batch, holdsStates, byteCount));
-        long rowCount = queuedRowCount.addAndGet(batch.rowCount());
-        long threshold = Math.max(MIN_MERGED_ROW_COUNT, 2L * groupCount);
-        if (rowCount > 2 * threshold) {
+        long queuedBytes = queueReservation.getBytes();
+        long threshold = Math.max(MIN_MERGED_BYTES, tableBytes / 2);
+        if (queuedBytes > 4 * threshold) {
             // The keys are skewed and the merging thread is behind; waiting for it bounds the queue.
             tableLock.lock();
-        } else if (rowCount < threshold || !tableLock.tryLock()) {
+        } else if (queuedBytes < threshold || !tableLock.tryLock()) {
             return;
         }
         try {
@@ -71,8 +69,7 @@ final class AggregatePartition {
         } else {
             table.addInput(queued.batch());
         }
-        groupCount = table.getGroupCount();
-        queuedRowCount.addAndGet(-queued.batch().rowCount());
+        tableBytes = table.getRetainedBytes();
         queueReservation.addBytes(-queued.byteCount());
         return true;
     }

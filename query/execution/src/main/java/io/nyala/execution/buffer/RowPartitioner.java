@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowPartitioner implements AutoCloseable {
     private static final int MAX_BUFFERED_ROW_COUNT = 128 * 1024;
     private static final int MIN_BATCH_ROW_COUNT = 512;
+    private static final long MAX_BUFFERED_BYTES = 8 << 20;
+    private static final long MIN_BATCH_BYTES = 32 * 1024;
     private static final long MAX_BATCH_BYTES = 1 << 20;
     private static final long MAX_INPUT_BYTES = 4 << 20;
 
@@ -28,7 +30,11 @@ public final class RowPartitioner implements AutoCloseable {
     /** The rows of the current batch, by partition. */
     private final int[][] selections;
 
-    private final int batchRowCount;
+    private final long batchBytes;
+
+    /** Follows the width of the latest rows. */
+    private int batchRowCount;
+
     private long[] hashes = new long[0];
     private boolean hasFilledBuffer;
 
@@ -53,17 +59,21 @@ public final class RowPartitioner implements AutoCloseable {
         buffers = new BatchBuffer[partitionCount];
         selections = new int[partitionCount][];
         Arrays.fill(selections, new int[0]);
-        batchRowCount =
-                Math.clamp(MAX_BUFFERED_ROW_COUNT / partitionCount, MIN_BATCH_ROW_COUNT, Batch.TARGET_ROW_COUNT);
+        batchBytes = Math.clamp(MAX_BUFFERED_BYTES / partitionCount, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
     }
 
     public void addBatch(Batch batch) {
         int rowCount = batch.rowCount();
-        if (rowCount > 1 && Batches.getStringBytes(batch) > MAX_INPUT_BYTES) {
+        long stringBytes = Batches.getStringBytes(batch);
+        if (rowCount > 1 && stringBytes > MAX_INPUT_BYTES) {
             addBatch(batch.sliceRows(0, rowCount / 2));
             addBatch(batch.sliceRows(rowCount / 2, rowCount - rowCount / 2));
             return;
         }
+        long rowBytes = 1 + 9L * types.size() + stringBytes / Math.max(1, rowCount);
+        int maxRowCount =
+                Math.clamp(MAX_BUFFERED_ROW_COUNT / buffers.length, MIN_BATCH_ROW_COUNT, Batch.TARGET_ROW_COUNT);
+        batchRowCount = Math.clamp(batchBytes / rowBytes, 1, maxRowCount);
         if (buffers.length == 1) {
             if (rowCount >= batchRowCount / 2) {
                 flushPartitions();
@@ -78,7 +88,7 @@ public final class RowPartitioner implements AutoCloseable {
         for (int partition = 0; partition < buffers.length; partition++) {
             BatchBuffer buffer = buffers[partition];
             long bufferBytes = buffer == null ? 0 : buffer.getRetainedBytes();
-            if (bufferBytes > MAX_BATCH_BYTES) {
+            if (bufferBytes > 3 * batchBytes) {
                 flushPartition(partition);
             } else {
                 byteCount += bufferBytes;

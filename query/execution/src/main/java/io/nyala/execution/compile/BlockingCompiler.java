@@ -10,6 +10,7 @@ import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.WriteSinkFactory;
 import io.nyala.execution.sort.SortedRows;
 import io.nyala.execution.sort.TopNOperator;
+import io.nyala.execution.sort.TopNThreshold;
 import io.nyala.execution.window.WindowExecution;
 import io.nyala.execution.window.WindowLayout;
 import io.nyala.execution.write.WriteContext;
@@ -53,10 +54,16 @@ final class BlockingCompiler {
             PipelineCompiler compiler, PlanNode.Unary node, List<SortKey> keys, long rowLimit, Demand demand) {
         NodeContext context = compiler.createContext(node);
         Demand inputDemand = Demand.of(demand.columns(), false).addColumns(getKeyColumns(keys));
+        boolean isTopN = rowLimit > 0 && rowLimit <= TopNOperator.MAX_ROW_LIMIT && !keys.isEmpty();
+        TopNThreshold threshold = isTopN ? new TopNThreshold(keys.getFirst()) : null;
+        if (threshold != null) {
+            inputDemand = inputDemand.withFilters(
+                    List.of(new Demand.PendingFilter(keys.getFirst().column(), threshold)));
+        }
         RowStream input = compiler.compileNode(node.input(), inputDemand).retainColumns(inputDemand.columns());
-        if (rowLimit > 0 && rowLimit <= TopNOperator.MAX_ROW_LIMIT && !keys.isEmpty()) {
+        if (threshold != null) {
             input.addOperator(
-                    () -> new TopNOperator(input.columns(), keys, (int) rowLimit, context),
+                    () -> new TopNOperator(input.columns(), keys, (int) rowLimit, threshold, context),
                     context.statistics().createTimeOnlyView(),
                     input.columns());
         }

@@ -1,6 +1,6 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.join.KeyFilter;
+import io.nyala.execution.filter.FilterProvider;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import java.util.ArrayList;
@@ -13,11 +13,11 @@ import java.util.Set;
  * What the consumer of a plan node needs from it.
  *
  * @param columns the columns that it reads; may include columns that the node does not have
- * @param filters runtime filters that a later join applies anyway, so that rejected rows need not be produced
+ * @param filters runtime filters that a later operator applies anyway, so that rejected rows need not be produced
  * @param keepsOrder whether a user would notice if generated rows, such as a series, were reordered
  */
 record Demand(Set<Column> columns, List<PendingFilter> filters, boolean keepsOrder) {
-    record PendingFilter(Column column, KeyFilter filter) {}
+    record PendingFilter(Column column, FilterProvider filter) {}
 
     static Demand of(Collection<Column> columns, boolean keepsOrder) {
         return new Demand(new HashSet<>(columns), List.of(), keepsOrder);

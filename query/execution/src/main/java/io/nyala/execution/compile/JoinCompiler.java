@@ -94,7 +94,8 @@ final class JoinCompiler {
 
     /**
      * Returns the filters on the outputs of node, and a copy of each filter on a key for the other side of that key. This
-     * is valid for outer joins too: a row that loses its partner is padded with NULL, which every filter rejects.
+     * is valid for outer joins too: a row that loses its partner is padded with NULL, which the filter rejects. A
+     * filter that accepts NULL goes only to a probe side whose rows cannot affect other output rows.
      */
     private static List<Demand.PendingFilter> addEquivalentFilters(PlanNode.Join node, Demand demand) {
         if (demand.filters().isEmpty()) {
@@ -102,8 +103,16 @@ final class JoinCompiler {
         }
         List<Column> outputs = node.getOutputColumns();
         List<Demand.PendingFilter> outputFilters = demand.translateFilters(outputs, outputs);
-        List<Demand.PendingFilter> filters = new ArrayList<>(outputFilters);
+        List<Demand.PendingFilter> filters = new ArrayList<>();
         for (Demand.PendingFilter filter : outputFilters) {
+            if (!filter.filter().rejectsNull()) {
+                if (!JoinTable.hasBuildOutput(node.kind())
+                        && node.left().getOutputColumns().contains(filter.column())) {
+                    filters.add(filter);
+                }
+                continue;
+            }
+            filters.add(filter);
             for (JoinKey key : node.keys()) {
                 boolean isLeft = key.left().equals(filter.column());
                 if (key.nullMatching() == NullMatching.NEVER

@@ -13,7 +13,6 @@ import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.ConstantFolder;
-import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
@@ -49,17 +48,7 @@ final class SourceCompiler {
         return openFilteredStream(compiler, compiler.createContext(node), node.outputs(), demand, filters -> {
             List<Expression> hints = new ArrayList<>(Expressions.splitConjuncts(node.filterHint()));
             for (ColumnFilter filter : filters) {
-                Expression.Column column = filter.column();
-                if (filter.filter().getMinimum() != null && filter.filter().getMaximum() != null) {
-                    hints.add(new Expression.Comparison(
-                            ComparisonOperator.GREATER_OR_EQUAL,
-                            column,
-                            new Literal(filter.filter().getMinimum(), column.type())));
-                    hints.add(new Expression.Comparison(
-                            ComparisonOperator.LESS_OR_EQUAL,
-                            column,
-                            new Literal(filter.filter().getMaximum(), column.type())));
-                }
+                hints.addAll(Expressions.splitConjuncts(filter.filter().getCondition(filter.column())));
             }
             return new VirtualTableSource(new PlanNode.VirtualScan(
                     node.table(), node.outputs(), node.columnIndexes(), Expressions.combineConjuncts(hints)));
@@ -81,8 +70,7 @@ final class SourceCompiler {
         Supplier<SourceFactory> source = () -> {
             List<ColumnFilter> filters = new ArrayList<>();
             for (Demand.PendingFilter pending : pendingFilters) {
-                RuntimeFilter filter =
-                        pending.filter().getFilter(pending.column().type());
+                RuntimeFilter filter = pending.filter().getFilter();
                 if (filter != null) {
                     filters.add(new ColumnFilter(pending.column(), filter));
                 }

@@ -1,11 +1,12 @@
 package io.nyala.execution.filter;
 
 import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.hash.LongRange;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 
 /** Accepts exactly the values of a KeyBitmap. */
-public record BitmapFilter(KeyBitmap bitmap, ValueBounds bounds) implements BoundedFilter {
+public record BitmapFilter(KeyBitmap bitmap, LongRange range) implements BoundedFilter {
     @Override
     public int filterRows(Vector vector, int[] rows, int rowCount, int[] selectedRows) {
         LongVector key = (LongVector) Batches.getValues(vector);

@@ -2,14 +2,16 @@ package io.nyala.execution.filter;
 
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.hash.KeyHasher;
+import io.nyala.execution.hash.LongRange;
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
 /** A Bloom filter that sets three bits of one word per value, so that a test reads one cache line. */
-public record BloomFilter(long[] words, ValueBounds bounds) implements BoundedFilter {
+public record BloomFilter(long[] words, LongRange range) implements BoundedFilter {
     private static final int ROWS_PER_WORD = 4;
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -35,6 +37,9 @@ public record BloomFilter(long[] words, ValueBounds bounds) implements BoundedFi
 
     @Override
     public int filterRows(Vector vector, int[] rows, int rowCount, int[] selectedRows) {
+        if (vector instanceof LongVector longs && longs.nulls() == null) {
+            return filterLongs(longs.values(), rows, rowCount, selectedRows);
+        }
         Vector key =
                 RowRanges.isSequence(rows) && rowCount == vector.size() ? vector : vector.gatherRows(rows, rowCount);
         long[] hashes = new long[rowCount];
@@ -42,11 +47,27 @@ public record BloomFilter(long[] words, ValueBounds bounds) implements BoundedFi
         boolean hasNulls = Batches.getValues(key).nulls() != null;
         int selectedCount = 0;
         for (int index = 0; index < rowCount; index++) {
-            long missingBits = getBits(hashes[index]) & ~words[KeyHasher.reduceHash(hashes[index], words.length)];
+
             selectedRows[selectedCount] = rows[index];
-            selectedCount += hasNulls && key.isNull(index) ? 0 : (Long.bitCount(missingBits) - 1) >>> 31;
+            selectedCount += hasNulls && key.isNull(index) ? 0 : testHash(hashes[index]);
         }
         return selectedCount;
+    }
+
+    private int filterLongs(long[] values, int[] rows, int rowCount, int[] selectedRows) {
+        int selectedCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int row = rows[index];
+            selectedRows[selectedCount] = row;
+            selectedCount += testHash(KeyHasher.combineHash(KeyHasher.TABLE_SEED, values[row]));
+        }
+        return selectedCount;
+    }
+
+    /** Returns 1 if hash may have been added, and otherwise 0. */
+    private int testHash(long hash) {
+        long missingBits = getBits(hash) & ~words[KeyHasher.reduceHash(hash, words.length)];
+        return (Long.bitCount(missingBits) - 1) >>> 31;
     }
 
     private static long getBits(long hash) {

@@ -1,18 +1,29 @@
 package io.nyala.execution.filter;
 
-import org.jspecify.annotations.Nullable;
+import io.nyala.execution.hash.LongRange;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.vector.DataType;
+import io.nyala.vector.LongVector;
+import java.util.List;
 
-/** A runtime filter whose minimum and maximum are held as ValueBounds. */
+/** The runtime filter of a join key. It rejects NULL, and the values outside range unless that is empty. */
 interface BoundedFilter extends RuntimeFilter {
-    ValueBounds bounds();
+    LongRange range();
 
     @Override
-    default @Nullable Object getMinimum() {
-        return bounds().minimum();
-    }
-
-    @Override
-    default @Nullable Object getMaximum() {
-        return bounds().maximum();
+    default Expression getCondition(Column column) {
+        if (range().isEmpty()) {
+            return new Expression.Not(new Expression.IsNull(column));
+        }
+        DataType type = column.type();
+        LongVector bounds = new LongVector(new long[] {range().minimum(), range().maximum()}, null, 2);
+        return new Expression.And(List.of(
+                new Expression.Comparison(
+                        ComparisonOperator.GREATER_OR_EQUAL, column, new Literal(bounds.getValue(type, 0), type)),
+                new Expression.Comparison(
+                        ComparisonOperator.LESS_OR_EQUAL, column, new Literal(bounds.getValue(type, 1), type))));
     }
 }

@@ -1,20 +1,16 @@
 package io.nyala.execution.filter;
 
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.vector.Vector;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A superset of the values that a join's build side holds for one key. A scan may drop the rows that it rejects, and
- * may also ignore it. NULL is always rejected. Immutable and thread-safe.
+ * A test on one column that a later operator makes anyway: a superset of a join's build keys, or the threshold of a
+ * TopN. A scan may drop the rows that it rejects, and may also ignore it. It may become stricter over time. Thread-safe.
  */
 public interface RuntimeFilter {
-    /** Returns the boxed least accepted value, or null if there is no known bound. */
-    @Nullable
-    Object getMinimum();
-
-    /** Returns the boxed greatest accepted value, or null if there is no known bound. */
-    @Nullable
-    Object getMaximum();
+    /** Returns a condition on column that every accepted row satisfies, for pruning by statistics. */
+    Expression getCondition(Column column);
 
     /**
      * Copies the accepted entries of rows[0..rowCount) to selectedRows, which may be the same array, and returns their

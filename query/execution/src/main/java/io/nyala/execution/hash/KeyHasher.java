@@ -45,7 +45,12 @@ public final class KeyHasher {
         }
     }
 
-    public static long mixWord(long word) {
+    /** Extends hash, or a seed, by one key. The word of an integer is its value. */
+    public static long combineHash(long hash, long word) {
+        return mixWord(Long.rotateLeft(hash, 32) ^ word);
+    }
+
+    static long mixWord(long word) {
         long product = word * MULTIPLIER;
         return (product ^ (product >>> 32)) * SECOND_MULTIPLIER;
     }
@@ -76,13 +81,13 @@ public final class KeyHasher {
 
     private static void combineWord(long word, int rowCount, long[] hashes) {
         for (int row = 0; row < rowCount; row++) {
-            hashes[row] = mixWord(Long.rotateLeft(hashes[row], 32) ^ word);
+            hashes[row] = combineHash(hashes[row], word);
         }
     }
 
     private static void combineWords(long[] words, int rowCount, long[] hashes) {
         for (int row = 0; row < rowCount; row++) {
-            hashes[row] = mixWord(Long.rotateLeft(hashes[row], 32) ^ words[row]);
+            hashes[row] = combineHash(hashes[row], words[row]);
         }
     }
 

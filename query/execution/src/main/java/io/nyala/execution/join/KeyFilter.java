@@ -2,12 +2,11 @@ package io.nyala.execution.join;
 
 import io.nyala.execution.filter.BitmapFilter;
 import io.nyala.execution.filter.BloomFilter;
+import io.nyala.execution.filter.FilterProvider;
 import io.nyala.execution.filter.KeyBitmap;
 import io.nyala.execution.filter.RuntimeFilter;
-import io.nyala.execution.filter.ValueBounds;
 import io.nyala.execution.hash.LongRange;
 import io.nyala.execution.pipeline.Pipeline;
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
@@ -15,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The runtime filter of one join key. It is computed only if a scan subscribes before the build starts. */
-public final class KeyFilter {
+public final class KeyFilter implements FilterProvider {
     /** A larger Bloom filter misses the cache as often as the hash table does. */
     private static final int MAX_BLOOM_ROW_COUNT = 8 << 20;
 
@@ -29,19 +28,24 @@ public final class KeyFilter {
         this.readyFuture = readyFuture;
     }
 
-    /** Returns the future after which getFilter may be called. */
+    @Override
     public CompletableFuture<Void> subscribe() {
         isSubscribed = true;
         return readyFuture;
     }
 
-    /** Returns the filter for a column of type, or null if the build side is too large for one. */
-    public @Nullable RuntimeFilter getFilter(DataType type) {
-        ValueBounds bounds = ValueBounds.of(range, type);
+    @Override
+    public boolean rejectsNull() {
+        return true;
+    }
+
+    @Override
+    public @Nullable RuntimeFilter getFilter() {
+
         if (bitmap != null) {
-            return new BitmapFilter(bitmap, bounds);
+            return new BitmapFilter(bitmap, range);
         }
-        return bloomWords == null ? null : new BloomFilter(bloomWords, bounds);
+        return bloomWords == null ? null : new BloomFilter(bloomWords, range);
     }
 
     void adoptIndex(DenseJoinIndex index) {

@@ -80,6 +80,11 @@ public final class Pipeline {
 
     /** Starts instances until there are as many as the source can use; that number may grow as it is read. */
     void addInstances(SinkFactory sink, NodeStatistics sinkStatistics) {
+        synchronized (this) {
+            if (startedInstanceCount >= group.getThreadCount()) {
+                return;
+            }
+        }
         int targetCount = instanceCounts.chooseCount(source, group.getThreadCount());
         int firstIndex;
         synchronized (this) {

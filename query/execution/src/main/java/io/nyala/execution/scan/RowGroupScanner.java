@@ -1,9 +1,11 @@
 package io.nyala.execution.scan;
 
+import io.nyala.execution.filter.RuntimeFilter;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.scan.BoundsPruning.Outcome;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.RowFilter;
+import io.nyala.function.expression.Expression;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ValueBounds;
@@ -110,7 +112,8 @@ final class RowGroupScanner {
         activeSteps.clear();
         for (Step step : steps) {
             Outcome outcome = BoundsPruning.evaluateCondition(
-                    step.predicate.condition(), column -> columns[program.columns.indexOf(column)].getBounds(rowGroup));
+                    getCurrentCondition(step.predicate),
+                    column -> columns[program.columns.indexOf(column)].getBounds(rowGroup));
             if (outcome == Outcome.NO_ROW) {
                 prunedRowCount += rowGroup.rowCount();
                 return;
@@ -202,12 +205,21 @@ final class RowGroupScanner {
 
     private void prunePages(ScanPredicate predicate, ParquetInput source, RowGroup rowGroup) {
         if (predicate.columnIndexes().length == 1 && predicate.isReorderable()) {
+            Expression condition = getCurrentCondition(predicate);
             for (ValueBounds.OfPage page : columns[predicate.columnIndexes()[0]].readPageBounds(source, rowGroup)) {
-                if (BoundsPruning.evaluateCondition(predicate.condition(), _ -> page.bounds()) == Outcome.NO_ROW) {
+                if (BoundsPruning.evaluateCondition(condition, _ -> page.bounds()) == Outcome.NO_ROW) {
                     skippedRows.addRange(page.firstRow(), page.endRow());
                 }
             }
         }
+    }
+
+    /** A runtime filter may have become stricter since the scan started. */
+    private Expression getCurrentCondition(ScanPredicate predicate) {
+        RuntimeFilter filter = predicate.runtimeFilter();
+        return filter == null
+                ? predicate.condition()
+                : filter.getCondition(program.columns.get(predicate.columnIndexes()[0]));
     }
 
     private void skipPrunedRows() {

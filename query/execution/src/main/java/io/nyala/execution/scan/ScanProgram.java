@@ -3,10 +3,8 @@ package io.nyala.execution.scan;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.FunctionRegistry;
-import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.plan.PlanNode.ScanColumn;
@@ -51,7 +49,8 @@ final class ScanProgram {
         reorderableByColumns.values().forEach(conjuncts -> addCondition(Expressions.combineConjuncts(conjuncts), true));
         for (ColumnFilter filter : filters) {
             int[] indexes = {columns.indexOf(filter.column())};
-            addPredicate(new ScanPredicate(indexes, createRangeCondition(filter), filter.filter(), true));
+            addPredicate(
+                    new ScanPredicate(indexes, filter.filter().getCondition(filter.column()), filter.filter(), true));
         }
         orderedConjuncts.forEach(conjunct -> addCondition(conjunct, false));
     }
@@ -105,17 +104,5 @@ final class ScanProgram {
             case Expression.Condition _ -> expression.getChildren().stream().allMatch(ScanProgram::isErrorFree);
             default -> false;
         };
-    }
-
-    private static Expression createRangeCondition(ColumnFilter filter) {
-        Column column = filter.column();
-        Object minimum = filter.filter().getMinimum();
-        Object maximum = filter.filter().getMaximum();
-        if (minimum == null || maximum == null) {
-            return new Expression.Not(new Expression.IsNull(column));
-        }
-        return new Expression.And(List.of(
-                new Comparison(ComparisonOperator.GREATER_OR_EQUAL, column, new Literal(minimum, column.type())),
-                new Comparison(ComparisonOperator.LESS_OR_EQUAL, column, new Literal(maximum, column.type()))));
     }
 }

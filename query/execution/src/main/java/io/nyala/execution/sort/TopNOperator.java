@@ -7,6 +7,7 @@ import io.nyala.execution.pipeline.Operator;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -27,13 +28,16 @@ public final class TopNOperator implements Operator {
     private final int rowLimit;
     private final NodeContext context;
     private final RowStore candidates;
-    private long thresholdWord = Long.MAX_VALUE;
-    private long[] words = new long[0];
+    private final TopNThreshold threshold;
+    private final int leadingKeyIndex;
     private int[] selectedRows = new int[0];
     private Iterator<Batch> output = Collections.emptyIterator();
 
     /** @param rowLimit from 1 to MAX_ROW_LIMIT; keys is not empty */
-    public TopNOperator(List<Column> columns, List<SortKey> keys, int rowLimit, NodeContext context) {
+    public TopNOperator(
+            List<Column> columns, List<SortKey> keys, int rowLimit, TopNThreshold threshold, NodeContext context) {
+        this.threshold = threshold;
+        leadingKeyIndex = Columns.getIndex(columns, keys.getFirst().column());
         this.columns = columns;
         this.keys = keys;
         this.rowLimit = rowLimit;
@@ -43,7 +47,7 @@ public final class TopNOperator implements Operator {
 
     @Override
     public void pushBatch(Batch batch) {
-        Batch remainingRows = thresholdWord == Long.MAX_VALUE ? batch : applyThreshold(batch);
+        Batch remainingRows = applyThreshold(batch);
         if (remainingRows.rowCount() > 0) {
             candidates.addBatch(remainingRows);
         }
@@ -69,12 +73,11 @@ public final class TopNOperator implements Operator {
 
     private Batch applyThreshold(Batch batch) {
         int rowCount = batch.rowCount();
-        loadLeadingWords(batch);
-        int selectedCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            selectedRows[selectedCount] = row;
-            selectedCount += words[row] <= thresholdWord ? 1 : 0;
+        if (selectedRows.length < rowCount) {
+            selectedRows = new int[rowCount];
         }
+        int selectedCount = threshold.filterRows(
+                batch.getColumn(leadingKeyIndex), RowRanges.getSequence(rowCount), rowCount, selectedRows);
         return selectedCount == rowCount ? batch : batch.gatherRows(selectedRows, selectedCount);
     }
 
@@ -84,16 +87,6 @@ public final class TopNOperator implements Operator {
                 .sortRows(context);
         candidates.close();
         candidates.addBatch(batch.gatherRows(rows, rowLimit));
-        loadLeadingWords(batch.gatherRows(new int[] {rows[rowLimit - 1]}, 1));
-        thresholdWord = words[0];
-    }
-
-    private void loadLeadingWords(Batch batch) {
-        int rowCount = batch.rowCount();
-        if (words.length < rowCount) {
-            words = new long[rowCount];
-            selectedRows = new int[rowCount];
-        }
-        SortColumn.loadLeadingWords(batch, columns, keys, words);
+        threshold.tightenThreshold(batch.getColumn(leadingKeyIndex).gatherRows(new int[] {rows[rowLimit - 1]}, 1));
     }
 }

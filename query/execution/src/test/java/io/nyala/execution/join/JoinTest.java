@@ -19,6 +19,7 @@ import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Values;
 import java.util.ArrayList;
@@ -248,5 +249,24 @@ class JoinTest {
             }
         }
         return outcome;
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "LEFT", "RIGHT", "FULL"})
+    void topNThresholdPassesThroughJoins(JoinKind kind) {
+        List<DataType> types = List.of(TestRows.DENSE, TestRows.DENSE);
+        Random random = new Random(kind.ordinal());
+        PlanNode left = engine.createTable(types, createRows(types, 30_000, 2000, 0, random));
+        PlanNode right = engine.createTable(types, createRows(types, 1000, 2000, 0, random));
+        PlanNode join = createJoin(new Scenario(kind, List.of(NullMatching.NEVER), false), left, right);
+        for (int trial = 0; trial < 16; trial++) {
+            List<Column> columns = new ArrayList<>(join.getOutputColumns());
+            Collections.rotate(columns, trial);
+            List<SortKey> keys = columns.stream()
+                    .map(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean()))
+                    .toList();
+            assertThat(engine.runPlan(new PlanNode.TopN(join, keys, 20)))
+                    .isEqualTo(engine.runPlan(new PlanNode.Limit(new PlanNode.Sort(join, keys), 0, 20)));
+        }
     }
 }
