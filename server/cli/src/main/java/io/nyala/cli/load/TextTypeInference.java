@@ -2,6 +2,8 @@ package io.nyala.cli.load;
 
 import io.nyala.cli.load.CsvValues.Notation;
 import io.nyala.vector.DataType;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -34,19 +36,17 @@ final class TextTypeInference {
     }
 
     private final Set<Syntax> candidates = EnumSet.allOf(Syntax.class);
+    private final LongSet seenShapes = new LongOpenHashSet();
     private boolean hasValue;
     private int integerDigitCount;
     private int scale;
 
     void addValue(String text) {
         hasValue = true;
-        boolean isInteger = candidates.contains(Syntax.INTEGER)
-                && Syntax.INTEGER.pattern.matcher(text).matches();
-        if (isInteger) {
-            candidates.retainAll(EnumSet.of(Syntax.INTEGER, Syntax.DECIMAL, Syntax.FLOAT));
-        } else {
-            candidates.removeIf(syntax -> !syntax.pattern.matcher(text).matches());
+        if (candidates.isEmpty() || !seenShapes.add(hashShape(text))) {
+            return;
         }
+        candidates.removeIf(syntax -> !syntax.pattern.matcher(text).matches());
         int point = text.indexOf('.');
         integerDigitCount = Math.max(integerDigitCount, point < 0 ? text.length() : point);
         scale = Math.max(scale, point < 0 ? 0 : text.length() - point - 1);
@@ -79,5 +79,17 @@ final class TextTypeInference {
         }
         return DataType.ofNumeric(
                 precision <= DataType.MAX_LONG_PRECISION ? DataType.MAX_LONG_PRECISION : DataType.MAX_PRECISION, scale);
+    }
+
+    /** Treats all digits alike, except a zero as the first. No Syntax tells two texts of one shape apart. */
+    private static long hashShape(String text) {
+        long hash = 0;
+        char leastDigit = '1';
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            hash = hash * 1_000_003 + (character >= leastDigit && character <= '9' ? '9' : character);
+            leastDigit = character >= '0' && character <= '9' ? '0' : leastDigit;
+        }
+        return hash;
     }
 }
