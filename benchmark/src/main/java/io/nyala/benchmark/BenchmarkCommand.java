@@ -5,6 +5,7 @@ import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
 import io.nyala.benchmark.kernel.OperatorCommand;
 import io.nyala.benchmark.metadata.MetadataCommand;
+import io.nyala.benchmark.parquet.ParquetCommand;
 import io.nyala.benchmark.tpc.TpcCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
             FreightCommand.class,
             MetadataCommand.class,
             KernelCommand.class,
+            ParquetCommand.class,
             OperatorCommand.class,
             TpcCommand.class,
         })

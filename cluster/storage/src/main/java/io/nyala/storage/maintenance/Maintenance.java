@@ -77,7 +77,10 @@ public final class Maintenance {
             auditor.takeInventory();
         });
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
-        startLoop("repair", MOVE_INTERVAL, MOVE_INTERVAL, mover::moveReplicaSets);
+        startLoop("repair", MOVE_INTERVAL, MOVE_INTERVAL, () -> {
+            auditor.checkJoinedSets();
+            mover.moveReplicaSets();
+        });
         startLoop(
                 "compaction",
                 config.compactionDelay(),

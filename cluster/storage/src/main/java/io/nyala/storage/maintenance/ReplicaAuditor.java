@@ -7,12 +7,14 @@ import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.Throttle;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the replicas that this worker should hold and does not, including those that no query reads. */
 final class ReplicaAuditor {
@@ -22,6 +24,7 @@ final class ReplicaAuditor {
     private final ReplicaDirectory directory;
     private final ReplicaRestorer restorer;
     private final Throttle scrubThrottle;
+    private @Nullable IntSet knownSetIds;
 
     ReplicaAuditor(Peers peers, ReplicaDirectory directory, ReplicaRestorer restorer, Throttle scrubThrottle) {
         this.peers = peers;
@@ -32,20 +35,39 @@ final class ReplicaAuditor {
 
     /** Compares the names and sizes on disk with the current metadata. */
     void takeInventory() {
-        checkReplicas(file -> directory.getPath(file.fileId()).toFile().length() == file.sizeBytes());
+        checkAllReplicas(this::hasRightSize);
+    }
+
+    /** Takes the inventory of the sets that this worker has joined: an older release may have deleted their copies. */
+    void checkJoinedSets() {
+        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
+        IntSet joinedIds = new IntOpenHashSet(setIds);
+        joinedIds.removeAll(knownSetIds == null ? setIds : knownSetIds);
+        knownSetIds = setIds;
+        if (!joinedIds.isEmpty()) {
+            checkReplicas(snapshot, joinedIds, this::hasRightSize);
+        }
     }
 
     /** Verifies the checksum of every replica, slowly. */
     void scrubReplicas() {
-        checkReplicas(file -> {
+        checkAllReplicas(file -> {
             scrubbedCount.increment();
             return directory.hasIntactCopy(FileIdentity.of(file), scrubThrottle::acquireBytes);
         });
     }
 
-    private void checkReplicas(Predicate<DataFile> isIntact) {
+    private boolean hasRightSize(DataFile file) {
+        return directory.getPath(file.fileId()).toFile().length() == file.sizeBytes();
+    }
+
+    private void checkAllReplicas(Predicate<DataFile> isIntact) {
         MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
-        IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
+        checkReplicas(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), isIntact);
+    }
+
+    private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<DataFile> isIntact) {
         List<Manifest> manifests = new ArrayList<>(FileLists.listManifests(snapshot));
         // A worker that restarts before each pass ends must still reach every file.
         Collections.shuffle(manifests);

@@ -4,6 +4,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Payloads;
 import io.nyala.storage.ReplicaFailureException;
@@ -24,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches verified copies of files from other workers. Its methods block. */
 public final class FileDownloader {
@@ -43,12 +47,12 @@ public final class FileDownloader {
         this.directory = directory;
     }
 
-    /** Tries each of sourceNames, the live ones first and in random order. */
+    /** Tries each of sourceNames, the responsive ones first and in random order. */
     public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle) {
         List<String> candidates = new ArrayList<>(sourceNames);
         Collections.shuffle(candidates);
-        List<String> aliveNames = candidates.stream().filter(peers::isAlive).toList();
-        candidates.sort(Comparator.comparing(name -> !aliveNames.contains(name)));
+        MembershipView view = peers.membership().getView();
+        candidates.sort(Comparator.comparingInt(name -> rankSource(view.findWorker(name))));
         ReplicaFailureException firstFailure = null;
         for (String sourceName : candidates) {
             try {
@@ -62,6 +66,13 @@ public final class FileDownloader {
         throw Objects.requireNonNullElseGet(
                 firstFailure,
                 () -> new ReplicaFailureException(peers.getLocalName(), file.fileId(), "no other worker has it", null));
+    }
+
+    private static int rankSource(@Nullable WorkerInfo worker) {
+        if (worker == null || worker.state() != WorkerState.ALIVE) {
+            return 2;
+        }
+        return worker.slow() ? 1 : 0;
     }
 
     /** Local failures are IOExceptions, and those of the source are ReplicaFailureExceptions. */

@@ -21,6 +21,9 @@ import java.util.function.Function;
 public final class FileReplicator {
     private static final int MAX_CONCURRENT_FILES = 16;
 
+    /** After so many failed targets the fault is probably this worker's, and each further try may take a timeout. */
+    private static final int MAX_FAILURE_COUNT = 4;
+
     private final Peers peers;
     private final ReplicaDirectory directory;
     private final ReplicaServer server;
@@ -69,7 +72,10 @@ public final class FileReplicator {
         while (true) {
             ReplicaPlacement placement = peers.createPlacement();
             List<String> targetNames = placement.chooseWorkers(startIndex, holderNames, failures.keySet());
-            if (targetNames.isEmpty()) {
+            long slowFailureCount = failures.values().stream()
+                    .filter(failure -> failure.getSqlState() != SqlState.DISK_FULL)
+                    .count();
+            if (targetNames.isEmpty() || slowFailureCount >= MAX_FAILURE_COUNT) {
                 checkReplicaCount(holderNames.size(), placement.getMinimumCount(), failures);
                 return List.copyOf(holderNames);
             }
@@ -79,10 +85,7 @@ public final class FileReplicator {
                     Futures.awaitResult(copies.get(index));
                     holderNames.add(targetNames.get(index));
                 } catch (NyalaException e) {
-                    // The write is over, or the source is at fault: no other target would succeed.
-                    if (e.getSqlState() == SqlState.QUERY_CANCELED
-                            || (e.getSqlState() == SqlState.DATA_CORRUPTED
-                                    && failures.size() >= ReplicaPlacement.REPLICA_COUNT)) {
+                    if (e.getSqlState() == SqlState.QUERY_CANCELED) {
                         throw e;
                     }
                     failures.put(targetNames.get(index), e);

@@ -95,6 +95,10 @@ public final class TableWriter implements AutoCloseable {
         Vector[] columns =
                 Arrays.stream(storedIndexes).mapToObj(batch::getColumn).toArray(Vector[]::new);
         Map<List<Object>, IntArrayList> rowsByPartition = partitioner.groupRows(batch);
+        if (rowsByPartition.size() > 1) {
+            // Otherwise each partition would gather the ids of each dictionary column while it holds the lock.
+            Arrays.setAll(columns, index -> columns[index].toFlat());
+        }
         synchronized (this) {
             if (result.isDone()) {
                 return;

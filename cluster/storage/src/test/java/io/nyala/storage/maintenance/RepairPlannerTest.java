@@ -1,0 +1,152 @@
+package io.nyala.storage.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.storage.maintenance.RepairPlanner.Move;
+import io.nyala.storage.transfer.ReplicaPlacement;
+import io.nyala.vector.DataType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Placement, repair and balancing decisions, on clusters whose worker n is in rack n % 5. */
+class RepairPlannerTest {
+    private static final Duration DELAY = Duration.ofMinutes(5);
+    private static final int TABLE_ID = MetadataSnapshot.FIRST_OBJECT_ID;
+
+    private MetadataSnapshot snapshot = MetadataSnapshot.empty();
+
+    @Test
+    void filesSpreadEvenlyOverFewSetsOfThreeRacks() {
+        MembershipView view = createView(250);
+        placeFiles(view, 5000);
+        assertThat(snapshot.getReplicaSets()).hasSize(250).allSatisfy(set -> assertThreeRacks(view, set.workerNames()));
+        assertThat(countSetsByWorker().values()).hasSize(250).containsOnly(3L);
+    }
+
+    @Test
+    void aDeadWorkerIsReplacedOnlyAfterTheDelayAndByOneLeaderPerSet() {
+        placeFiles(createView(50), 50);
+        MembershipView view = createView(50, 7);
+        assertThat(planAllRepairs(view, DELAY.minusSeconds(1))).isEmpty();
+
+        List<Move> moves = planAllRepairs(view, DELAY);
+        assertThat(moves).hasSize(3).extracting(Move::set).doesNotHaveDuplicates();
+        assertThat(moves).allSatisfy(move -> {
+            assertThat(move.workerNames()).doesNotContain("w7");
+            assertThat(move.getAddedNames()).hasSize(1);
+            assertThreeRacks(view, move.workerNames());
+        });
+    }
+
+    @Test
+    void aDeadWorkerStaysInItsSetsWhileNobodyCanReplaceIt() {
+        placeFiles(createView(3), 3);
+        assertThat(planAllRepairs(createView(3, 1), DELAY)).isEmpty();
+
+        snapshot = snapshot.withUncommitted(List.of(new Change.SetWorkerLifecycle("w1", WorkerLifecycle.REMOVED)));
+        assertThat(planAllRepairs(createView(3, 1), Duration.ZERO))
+                .extracting(Move::workerNames)
+                .containsExactly(List.of("w0", "w2"));
+    }
+
+    @Test
+    void aDrainingWorkerWaitsForADeadOneThatCouldReplaceIt() {
+        placeFiles(createView(3), 3);
+        snapshot = snapshot.withUncommitted(List.of(new Change.SetWorkerLifecycle("w0", WorkerLifecycle.DRAINING)));
+        assertThat(planAllRepairs(createView(4, 3), Duration.ZERO)).isEmpty();
+        assertThat(planAllRepairs(createView(4), Duration.ZERO))
+                .extracting(Move::workerNames)
+                .containsExactly(List.of("w1", "w2", "w3"));
+    }
+
+    @Test
+    void balancingFillsNewWorkersAndThenStops() {
+        placeFiles(createView(20), 200);
+        MembershipView view = createView(25);
+        RepairPlanner planner = new RepairPlanner("w0", DELAY, 0);
+        int moveCount = 0;
+        for (; moveCount < 100; moveCount++) {
+            Optional<Move> move =
+                    planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), DELAY.toNanos());
+            if (move.isEmpty()) {
+                break;
+            }
+            ReplicaSet set = move.get().set();
+            assertThreeRacks(view, move.get().workerNames());
+            snapshot = snapshot.withUncommitted(List.of(new Change.UpdateReplicaSet(
+                    set.id(), set.modifiedVersion(), move.get().workerNames())));
+        }
+        assertThat(moveCount).isEqualTo(10);
+        assertThat(countSetsByWorker().values()).hasSize(25).containsOnly(2L, 3L);
+    }
+
+    /** Returns what all live workers decide, elapsed after they first saw view. */
+    private List<Move> planAllRepairs(MembershipView view, Duration elapsed) {
+        List<Move> moves = new ArrayList<>();
+        for (WorkerInfo worker : view.getAvailableWorkers()) {
+            RepairPlanner planner = new RepairPlanner(worker.name(), DELAY, 0);
+            planner.planRepairs(snapshot, view, Set.of(), 0);
+            moves.addAll(planner.planRepairs(snapshot, view, Set.of(), elapsed.toNanos()));
+        }
+        return moves;
+    }
+
+    private void placeFiles(MembershipView view, int fileCount) {
+        ReplicaPlacement placement = new ReplicaPlacement(view, snapshot);
+        ColumnMapping mapping = new ColumnMapping(Map.of(1, "id"));
+        List<NewFile> files = IntStream.range(0, fileCount)
+                .mapToObj(index -> new NewFile(
+                        index, 1000, 1, 0, placement.chooseWorkers(index, List.of(), Set.of()), mapping, List.of()))
+                .toList();
+        snapshot = snapshot.withUncommitted(List.of(
+                new Change.CreateTable(
+                        TABLE_ID, 2200, "t", 10, List.of(new Column(1, "id", DataType.BIGINT, false)), List.of()),
+                new Change.AddFiles(TABLE_ID, files, WriteStatistics.EMPTY)));
+    }
+
+    private Map<String, Long> countSetsByWorker() {
+        return snapshot.getReplicaSets().stream()
+                .flatMap(set -> set.workerNames().stream())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    }
+
+    private static void assertThreeRacks(MembershipView view, List<String> workerNames) {
+        assertThat(workerNames.stream().map(name -> view.findWorker(name).rack()))
+                .hasSize(3)
+                .doesNotHaveDuplicates();
+    }
+
+    private static MembershipView createView(int workerCount, Integer... deadIndexes) {
+        return new MembershipView(IntStream.range(0, workerCount)
+                .mapToObj(index -> new WorkerInfo(
+                        "w" + index,
+                        1,
+                        new NodeAddress("localhost", 1),
+                        "rack" + index % 5,
+                        List.of(deadIndexes).contains(index) ? WorkerState.DEAD : WorkerState.ALIVE,
+                        0,
+                        false,
+                        false))
+                .toList());
+    }
+}

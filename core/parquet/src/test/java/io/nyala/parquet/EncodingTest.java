@@ -1,0 +1,109 @@
+package io.nyala.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.parquet.encoding.ByteCursor;
+import io.nyala.parquet.encoding.ByteSink;
+import io.nyala.parquet.encoding.DeltaEncoder;
+import io.nyala.parquet.encoding.HybridDecoder;
+import io.nyala.parquet.encoding.HybridEncoder;
+import io.nyala.parquet.encoding.ValueDecoder;
+import io.nyala.parquet.encoding.ValueDecoders;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FooterParser;
+import io.nyala.vector.DataType;
+import io.nyala.vector.LongVector;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Type;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every bit width of the integer encodings, read in pieces that start anywhere in a run. */
+class EncodingTest {
+    private final Random random = new Random(1);
+
+    @Test
+    void hybridRunsSurviveEveryBitWidth() {
+        for (int bitWidth = 1; bitWidth <= 31; bitWidth++) {
+            long[] values = createRuns(3000, bitWidth);
+            ByteSink bytes = new ByteSink();
+            HybridEncoder.writeValues(bytes, values, values.length, bitWidth);
+            HybridDecoder decoder = new HybridDecoder(createCursor(bytes), bitWidth);
+            for (int start = 0, count; start < values.length; start += count) {
+                count = Math.min(values.length - start, random.nextInt(200));
+                int[] piece = new int[count];
+                decoder.readValues(piece, count);
+                assertThat(Arrays.stream(piece).asLongStream().toArray())
+                        .isEqualTo(Arrays.copyOfRange(values, start, start + count));
+            }
+        }
+    }
+
+    @Test
+    void deltasSurviveEveryBitWidth() {
+        for (int bitWidth = 1; bitWidth <= 64; bitWidth++) {
+            for (Type type : List.of(Type.INT32, Type.INT64)) {
+                long[] values = Arrays.stream(createRuns(1 + random.nextInt(3000), bitWidth))
+                        .map(value -> type == Type.INT32 ? (int) value : value)
+                        .toArray();
+                ByteSink bytes = new ByteSink();
+                DeltaEncoder.writeValues(bytes, values, values.length, type == Type.INT32);
+                ValueDecoder decoder = ValueDecoders.createDecoder(
+                        Encoding.DELTA_BINARY_PACKED, type, 0, createCursor(bytes), values.length);
+                for (int start = 0, count; start < values.length; start += count) {
+                    count = Math.min(values.length - start, random.nextInt(400));
+                    assertThat(((LongVector) decoder.readValues(count)).values())
+                            .isEqualTo(Arrays.copyOfRange(values, start, start + count));
+                }
+            }
+        }
+    }
+
+    @Test
+    void duckDbReadsOurDeltasAndRunsOfEveryBitWidth(@TempDir Path directory) throws Exception {
+        List<DataType> types = new ArrayList<>(Collections.nCopies(64, DataType.BIGINT));
+        types.addAll(Collections.nCopies(32, DataType.INTEGER));
+        List<List<Object>> rows = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+            long[] values = createRuns(17_000, 1 + column % 64);
+            for (int row = 0; row < values.length; row++) {
+                if (column == 0) {
+                    rows.add(new ArrayList<>());
+                }
+                rows.get(row)
+                        .add(
+                                row / 300 % 9 == column % 9
+                                        ? null
+                                        : Long.valueOf(column < 64 ? values[row] : (int) values[row]));
+            }
+        }
+        Path path = directory.resolve("widths.parquet");
+        TestFiles.writeRows(path, types, rows);
+        ParquetInput input = new MemoryInput(Files.readAllBytes(path));
+        List<FileColumn.Supported> columns = TestFiles.getSupportedColumns(FooterParser.readFooter(input));
+        assertThat(DuckDbOracle.readRows(path, columns)).isEqualTo(rows);
+        RoundTripTest.verifyRandomSelections(input, rows);
+    }
+
+    /** Mostly random values of bitWidth bits, with a few long repetitions. */
+    private long[] createRuns(int count, int bitWidth) {
+        long[] values = new long[count];
+        for (int index = 0, length; index < count; index += length) {
+            length = random.nextInt(200) == 0 ? random.nextInt(300) : 1;
+            Arrays.fill(values, index, Math.min(count, index + length), random.nextLong() >>> (Long.SIZE - bitWidth));
+        }
+        return values;
+    }
+
+    private static ByteCursor createCursor(ByteSink bytes) {
+        return new ByteCursor(
+                Arrays.copyOf(bytes.getBytes(), bytes.size() + ByteCursor.PADDING_BYTES), 0, bytes.size());
+    }
+}
