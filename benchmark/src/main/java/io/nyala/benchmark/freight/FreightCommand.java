@@ -143,7 +143,9 @@ public final class FreightCommand {
             @Option(names = "--trino-url", description = "A Hive catalog whose local:///freight is that directory")
                     @Nullable
                     String trinoUrl,
-            @Option(names = "--rounds", defaultValue = "3") int roundCount)
+            @Option(names = "--rounds", defaultValue = "3") int roundCount,
+            @Option(names = "--first-rate", description = "Where the search starts, such as Trino=50") @Nullable
+                    Map<String, Double> firstRates)
             throws Exception {
         FreightData data = dataOptions.createData();
         List<String> urls = Files.readAllLines(urlsFile);
@@ -156,7 +158,8 @@ public final class FreightCommand {
         }
         try (DuckDbTarget duckDb = new DuckDbTarget(data, copyDirectory)) {
             targets.put("DuckDB", duckDb);
-            new EngineComparison(data, targets, traffic).compareEngines(roundCount);
+            new EngineComparison(data, targets, traffic)
+                    .compareEngines(roundCount, Objects.requireNonNullElse(firstRates, Map.of()));
         }
     }
 

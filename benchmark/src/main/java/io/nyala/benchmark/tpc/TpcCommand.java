@@ -143,7 +143,7 @@ public final class TpcCommand implements Callable<Integer> {
         for (int pass = 0; pass < warmUpPassCount + passCount; pass++) {
             comparison.runPass(pass >= warmUpPassCount);
         }
-        if (explainsQueries) {
+        if (explainsQueries && !comparison.hasFailure(engines.getFirst())) {
             for (Map.Entry<String, String> query : queries.entrySet()) {
                 System.out.println("Query " + query.getKey());
                 QueryAnswer.fetchAnswer(engines.getFirst().connection(), "EXPLAIN ANALYZE " + query.getValue())

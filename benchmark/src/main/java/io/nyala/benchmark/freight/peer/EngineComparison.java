@@ -42,13 +42,15 @@ public final class EngineComparison {
         traffic.warmupSeconds = 0;
     }
 
-    public void compareEngines(int roundCount) throws SQLException, InterruptedException, ExecutionException {
+    /** @param firstRates the rate at which the search starts, for any of the engines */
+    public void compareEngines(int roundCount, Map<String, Double> firstRates)
+            throws SQLException, InterruptedException, ExecutionException {
         for (int round = 0; round < roundCount; round++) {
             for (Map.Entry<String, Target> engine : targets.entrySet()) {
                 List<Double> rates = ratesByEngine.computeIfAbsent(engine.getKey(), _ -> new ArrayList<>());
                 rates.add(
                         rates.isEmpty()
-                                ? findHighestRate(engine, FIRST_RATE, 2)
+                                ? warmUpAndFindRate(engine, firstRates.getOrDefault(engine.getKey(), FIRST_RATE))
                                 : findHighestRate(engine, rates.getLast(), RATE_PRECISION));
                 lookupMillisByEngine
                         .computeIfAbsent(engine.getKey(), _ -> new ArrayList<>())
@@ -60,6 +62,17 @@ public final class EngineComparison {
                 name,
                 formatValues("%.0f", rates),
                 formatValues("%.2f", Objects.requireNonNull(lookupMillisByEngine.get(name)))));
+    }
+
+    /** The warm-up sends the queries of the first two steps, so that compiled code and partition caches are warm. */
+    private double warmUpAndFindRate(Map.Entry<String, Target> engine, double firstRate)
+            throws SQLException, InterruptedException, ExecutionException {
+        int measuredSeconds = traffic.durationSeconds;
+        traffic.rate = firstRate / 2;
+        traffic.durationSeconds = 4 * measuredSeconds;
+        new WorkloadDriver(data, engine.getValue(), List.of(), traffic).runWorkload();
+        traffic.durationSeconds = measuredSeconds;
+        return findHighestRate(engine, firstRate, 2);
     }
 
     /** Moves by stepFactor until one rate holds and one does not, and then bisects. */
