@@ -28,6 +28,10 @@ final class FailureDetector {
     private static final long REACHABLE_RETRY_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long UNDECIDED_RETRY_NANOS = Duration.ofMillis(300).toNanos();
     private static final long SLOW_NANOS = Duration.ofSeconds(30).toNanos();
+    /** One pause makes several queries report at once. A flag needs two reports this far apart, and within the next. */
+    private static final long MIN_SLOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long SLOW_EVIDENCE_NANOS = Duration.ofSeconds(5).toNanos();
     /** At most one worker in this many is flagged slow: more reports than that mean overload, not slow nodes. */
     private static final int WORKERS_PER_SLOW_FLAG = 10;
 
@@ -44,6 +48,7 @@ final class FailureDetector {
         int load;
         long silentNanos;
         long slowNanos;
+        long slowEvidenceNanos;
         long retryNanos;
         /** Heartbeats arrive on an open connection. */
         boolean connected;
@@ -117,9 +122,15 @@ final class FailureDetector {
         long slowCount = workers.values().stream()
                 .filter(other -> other.member.getSlow())
                 .count();
-        if (worker != null
-                && !Members.isDead(worker.member)
-                && (worker.member.getSlow() || slowCount < Math.max(1, workers.size() / WORKERS_PER_SLOW_FLAG))) {
+        if (worker == null || Members.isDead(worker.member)) {
+            return;
+        }
+        if (worker.slowEvidenceNanos <= 0) {
+            worker.slowEvidenceNanos = SLOW_EVIDENCE_NANOS;
+        }
+        boolean isPersistent = SLOW_EVIDENCE_NANOS - worker.slowEvidenceNanos >= MIN_SLOW_NANOS;
+        if (worker.member.getSlow()
+                || (isPersistent && slowCount < Math.max(1, workers.size() / WORKERS_PER_SLOW_FLAG))) {
             worker.slowNanos = SLOW_NANOS;
             setMember(worker, worker.member.toBuilder().setSlow(true).build());
         }
@@ -183,6 +194,7 @@ final class FailureDetector {
         worker.silentNanos += stepNanos;
         worker.retryNanos -= stepNanos;
         worker.slowNanos -= stepNanos;
+        worker.slowEvidenceNanos -= stepNanos;
         if (worker.member.getSlow() && worker.slowNanos <= 0) {
             setMember(worker, worker.member.toBuilder().clearSlow().build());
         }

@@ -22,6 +22,6 @@ public interface MembershipService {
     /** Sets the source of this worker's non-negative load figure, which is read once a second and must not block. */
     void setLoadSupplier(IntSupplier loadSupplier);
 
-    /** Reports that workerName was late relative to its peers. All nodes then see it as slow for about 30 s. */
+    /** Reports that workerName was late relative to its peers. After repeated reports it is slow for about 30 s. */
     void reportSlowNode(String workerName);
 }

@@ -4,9 +4,7 @@ import io.nyala.benchmark.BenchmarkCluster;
 import io.nyala.benchmark.freight.data.FileGenerator;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.data.TableSpec;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import io.nyala.common.FileTrees;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -63,9 +61,10 @@ public final class FreightLoader {
                     tables.size(), tables.getLast().name(), (double) (System.nanoTime() - startNanos) / 1e9);
             importTables(tables, urls);
             importDirectories.parallelStream()
-                    .forEach(directory -> tables.forEach(table -> deleteTree(directory.resolve(table.name()))));
+                    .forEach(directory ->
+                            tables.forEach(table -> FileTrees.deleteTree(directory.resolve(table.name()))));
         }
-        deleteTree(stagingDirectory);
+        FileTrees.deleteTree(stagingDirectory);
     }
 
     /** Replaces any table of the same name. */
@@ -109,19 +108,6 @@ public final class FreightLoader {
                 }
                 System.out.println("Importing " + table.name() + " again: " + e.getMessage());
             }
-        }
-    }
-
-    private static void deleteTree(Path root) {
-        if (!Files.exists(root)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.toList().reversed()) {
-                Files.delete(path);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

@@ -37,7 +37,7 @@ public final class WorkloadDriver {
     /** An arrival that finds no session for this long counts as failed, which bounds the time of an overloaded run. */
     private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(30);
     /** The workload specifies that a sweep runs on every node, as 5,000 or more instances. */
-    private static final int SWEEP_INSTANCES_PER_NODE = 21;
+    private static final int SWEEP_INSTANCES_PER_NODE = 23;
 
     /** How the driver reaches an engine. */
     public interface Target {

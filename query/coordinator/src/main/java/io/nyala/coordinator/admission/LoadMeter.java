@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Computes a worker's load figure: ten times the mean number of queries per processor that wanted to run. */
 public final class LoadMeter {
-    /** The load at which queries arrive as fast as a worker finishes them, and begin to queue. */
-    public static final int OVERLOAD_THRESHOLD = 30;
+    /** The load at which a worker has more than one query per processor, so that further ones queue. */
+    private static final int OVERLOAD_THRESHOLD = 15;
 
     private static final double LOAD_PER_QUERY = 10;
 

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.attempt;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -15,6 +16,7 @@ final class LatenessDetector {
     /** While reports keep arriving nobody is probed, since probes would compete with them. */
     private static final long QUIET_NANOS = 40_000_000;
 
+    private static final double TOLERATED_WORK_SHARE = 0.2;
     private static final int PEER_TIME_FACTOR = 3;
     private static final int MIN_PEER_COUNT = 2;
     private static final int MAX_LATE_SHARE_DIVISOR = 20;
@@ -32,10 +34,14 @@ final class LatenessDetector {
     }
 
     private final List<Node> nodes = new ArrayList<>();
+    /** A second attempt repeats all the work, so a large query tolerates more lateness. */
+    private final long toleranceNanos;
+
     private long lastReportNanos;
 
     /** @param workNanos the estimated scan time of each node */
     LatenessDetector(double[] workNanos) {
+        toleranceNanos = (long) (Arrays.stream(workNanos).sum() * TOLERATED_WORK_SHARE);
         for (double work : workNanos) {
             Node node = new Node();
             node.workNanos = work;
@@ -91,13 +97,15 @@ final class LatenessDetector {
             if (node.isFinished) {
                 continue;
             }
-            if (node.probeSentNanos >= 0 && nowNanos - node.probeSentNanos >= PROBE_TIMEOUT_NANOS) {
+            if (node.probeSentNanos >= 0 && nowNanos - node.probeSentNanos >= PROBE_TIMEOUT_NANOS + toleranceNanos) {
                 silentIndexes.add(nodeIndex);
             } else if (node.workNanos > 0 && node.scanEndNanos < 0) {
                 double expectedNanos = peerEndNanos * Math.max(1, node.workNanos / peerWorkNanos);
                 boolean isBehindPeers = hasPeers
                         && (double) nowNanos
-                                >= Math.max(expectedNanos + MIN_LATENESS_NANOS, expectedNanos * PEER_TIME_FACTOR);
+                                >= Math.max(
+                                        expectedNanos + (double) (MIN_LATENESS_NANOS + toleranceNanos),
+                                        expectedNanos * PEER_TIME_FACTOR);
                 boolean isStarved = scanners.size() <= MIN_PEER_COUNT
                         && node.queuedNanos >= Math.max(MIN_LATENESS_NANOS, nowNanos / 2);
                 if (isBehindPeers || isStarved) {

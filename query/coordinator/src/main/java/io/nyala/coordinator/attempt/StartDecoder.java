@@ -2,7 +2,6 @@ package io.nyala.coordinator.attempt;
 
 import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
 import io.nyala.coordinator.exchange.Endpoint;
-import io.nyala.coordinator.proto.FileSpec;
 import io.nyala.coordinator.proto.FragmentSpec;
 import io.nyala.coordinator.proto.ScanSpec;
 import io.nyala.coordinator.proto.StartRequest;
@@ -13,7 +12,6 @@ import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
 import io.nyala.plan.PlanCodec;
 import io.nyala.rpc.NodeAddress;
-import io.nyala.vector.ValueCodec;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,23 +65,13 @@ final class StartDecoder {
         Map<Integer, ColumnMapping> mappings = new HashMap<>();
         scan.getMappingsMap()
                 .forEach((mappingId, spec) -> mappings.put(mappingId, new ColumnMapping(spec.getNamesByColumnIdMap())));
-        List<ScanSplit> splits = new ArrayList<>(scan.getFilesCount());
-        for (FileSpec spec : scan.getFilesList()) {
-            List<Object> partitionValues = new ArrayList<>(
-                    (List<?>) Objects.requireNonNull(ValueCodec.decodeValue(spec.getPartitionValues())));
-            DataFile file = new DataFile(
-                    spec.getFileId(),
-                    spec.getSizeBytes(),
-                    spec.getRowCount(),
-                    spec.getChecksum(),
-                    spec.getReplicaSetId(),
-                    spec.getColumnMappingId(),
-                    partitionValues);
+        List<ScanSplit> splits = new ArrayList<>();
+        for (DataFile file : FileListCodec.decodeFiles(scan.getFiles())) {
+            List<String> workerNames = scan.getReplicasCount() == 0
+                    ? List.of()
+                    : scan.getReplicas(splits.size()).getNamesList();
             splits.add(createSplit(
-                    file,
-                    Objects.requireNonNull(mappings.get(spec.getColumnMappingId())),
-                    spec.getWorkerNamesList(),
-                    localName));
+                    file, Objects.requireNonNull(mappings.get(file.columnMappingId())), workerNames, localName));
         }
         return splits;
     }

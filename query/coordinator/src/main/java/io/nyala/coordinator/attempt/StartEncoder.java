@@ -5,11 +5,11 @@ import io.netty.buffer.Unpooled;
 import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
 import io.nyala.coordinator.exchange.Endpoint;
 import io.nyala.coordinator.proto.EndpointSpec;
-import io.nyala.coordinator.proto.FileSpec;
 import io.nyala.coordinator.proto.FragmentSpec;
 import io.nyala.coordinator.proto.MappingSpec;
 import io.nyala.coordinator.proto.ScanSpec;
 import io.nyala.coordinator.proto.StartRequest;
+import io.nyala.coordinator.proto.WorkerList;
 import io.nyala.coordinator.schedule.Participant;
 import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.coordinator.schedule.Schedule.ReplicatedFile;
@@ -22,7 +22,6 @@ import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.ValueCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,10 +94,7 @@ final class StartEncoder {
         StartRequest.Builder nodePart = StartRequest.newBuilder()
                 .setNodeIndex(nodeIndex)
                 .addAllAssignedFragmentIds(participant.getFragmentIds());
-        participant.getFilesByScanId().forEach((scanId, files) -> {
-            ScanSpec.Builder scan = nodePart.addScansBuilder().setScanId(scanId);
-            files.forEach(file -> addFile(scan, file, List.of()));
-        });
+        participant.getFilesByScanId().forEach((scanId, files) -> nodePart.addScans(createScanSpec(scanId, files)));
         return Unpooled.wrappedBuffer(sharedPart, nodePart.build().toByteArray());
     }
 
@@ -129,31 +125,27 @@ final class StartEncoder {
             }
         }
         schedule.replicatedFiles().forEach((scanId, files) -> {
-            ScanSpec.Builder scan = start.addScansBuilder().setScanId(scanId);
-            for (ReplicatedFile entry : files) {
-                addFile(scan, entry.file(), entry.workerNames());
-            }
+            ScanSpec.Builder scan = createScanSpec(
+                    scanId, files.stream().map(ReplicatedFile::file).toList());
+            files.forEach(entry -> scan.addReplicas(WorkerList.newBuilder().addAllNames(entry.workerNames())));
+            start.addScans(scan);
         });
         return start.build();
     }
 
-    private void addFile(ScanSpec.Builder scan, DataFile file, List<String> workerNames) {
-        scan.addFiles(FileSpec.newBuilder()
-                .setFileId(file.fileId())
-                .setSizeBytes(file.sizeBytes())
-                .setRowCount(file.rowCount())
-                .setChecksum(file.checksum())
-                .setReplicaSetId(file.replicaSetId())
-                .setColumnMappingId(file.columnMappingId())
-                .setPartitionValues(ValueCodec.encodeValue(file.partitionValues()))
-                .addAllWorkerNames(workerNames));
-        if (!scan.containsMappings(file.columnMappingId())) {
-            scan.putMappings(
-                    file.columnMappingId(),
-                    mappingSpecs.computeIfAbsent(
-                            List.of(scan.getScanId(), file.columnMappingId()),
-                            _ -> createMappingSpec(scan.getScanId(), file)));
+    private ScanSpec.Builder createScanSpec(int scanId, List<DataFile> files) {
+        ScanSpec.Builder scan = ScanSpec.newBuilder().setScanId(scanId).setFiles(FileListCodec.encodeFiles(files));
+        int previousMappingId = -1;
+        for (DataFile file : files) {
+            if (file.columnMappingId() != previousMappingId) {
+                previousMappingId = file.columnMappingId();
+                scan.putMappings(
+                        file.columnMappingId(),
+                        mappingSpecs.computeIfAbsent(
+                                List.of(scanId, file.columnMappingId()), _ -> createMappingSpec(scanId, file)));
+            }
         }
+        return scan;
     }
 
     /** Keeps only the columns that the scan reads. */

@@ -21,7 +21,7 @@ public final class FragmentScheduler {
     private static final double FILE_NANOS = 100_000;
     private static final double ROW_NANOS = 5;
     private static final double VALUE_NANOS = 5;
-    private static final long SHUFFLE_BYTES_PER_NODE = 2 << 20;
+    private static final long SHUFFLE_BYTES_PER_NODE = 8 << 20;
     /** Streams grow as senders times receivers, so a shuffle goes wider than this only to fit in memory. */
     private static final int WIDE_SHUFFLE_NODE_COUNT = 48;
 

@@ -90,7 +90,7 @@ class FragmentSchedulerTest {
         List<DataFile> files = createFiles(1000, 100_000, WORKER_COUNT);
 
         assertThat(createSchedule(files, 1000).nodesByFragmentId().get(1)).hasSize(1);
-        assertThat(createSchedule(files, 20L << 20).nodesByFragmentId().get(1).size())
+        assertThat(createSchedule(files, 80L << 20).nodesByFragmentId().get(1).size())
                 .isBetween(2, 20);
         assertThat(createSchedule(files, 1L << 40).nodesByFragmentId().get(1)).hasSize(WORKER_COUNT);
     }

@@ -137,6 +137,8 @@ public final class ClusterDirectory {
         values.put(Setting.SECRET_FILE, getSecretFile());
         values.put(Setting.HEALTH_ADDRESS, formatAddresses(spec, NodeRole.HEALTH));
         values.put(Setting.CATALOG_ADDRESSES, formatAddresses(spec, NodeRole.CATALOG));
+        // Workers that share a machine would warm up on each other's processors.
+        values.put(Setting.WARM_UP_ROUNDS, 1);
         values.put(Setting.BOOTSTRAP, !spec.bootstrapped());
         values.put(Setting.ADMIN_PASSWORD_FILE, getAdminPasswordFile());
         Map<String, Object> lines = new LinkedHashMap<>();

@@ -235,9 +235,9 @@ public record Setting<T>(
             "warm-up-rounds",
             "COUNT",
             ValueParsers.createIntegerParser(0, 10_000),
-            "1",
+            "200",
             EnumSet.of(WORKER),
-            "How often a starting worker runs 15 sample statements on private tables before it joins the cluster.");
+            "How often a starting worker runs its sample queries on private tables before it joins the cluster. A local cluster sets 1.");
     public static final Setting<Duration> WARM_UP_TIMEOUT = define(
             "warm-up-timeout",
             "DURATION",

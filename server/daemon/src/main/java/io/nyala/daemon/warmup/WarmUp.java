@@ -1,5 +1,6 @@
 package io.nyala.daemon.warmup;
 
+import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.Coordinator;
 import io.nyala.daemon.LocalSession;
@@ -14,26 +15,29 @@ import io.nyala.rpc.TransportConfig;
 import io.nyala.storage.LocalFileStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs common statements on two private workers inside this process, with small tables of their own, so that the first
- * real queries do not pay for class initialisation and call site linkage. It needs no other node, and leaves nothing in
+ * real queries do not pay for class initialisation, call site linkage and interpreted kernels. It needs no other node, and leaves nothing in
  * the cluster's metadata, history or metrics. See journal/cold-start.md.
  */
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final ExecutionConfig EXECUTION_CONFIG = new ExecutionConfig(2, 32 << 20, 32 << 20);
+
+    private static final Pattern QUERY_PATTERN = Pattern.compile("\\A(--.*\n)*(SELECT|WITH) ");
 
     private final Path directory;
     private final List<NettyTransport> transports = new ArrayList<>();
@@ -44,7 +48,7 @@ public final class WarmUp implements AutoCloseable {
         this.directory = directory;
     }
 
-    /** Returns the statements of one round, which leaves no table behind. */
+    /** Returns the statements that create the tables, query them, and change and drop them. */
     public static List<String> readStatements() throws IOException {
         try (InputStream input = Objects.requireNonNull(WarmUp.class.getResourceAsStream("warm-up.sql"))) {
             return List.of(new String(input.readAllBytes(), StandardCharsets.UTF_8).split(";\n", 0));
@@ -61,27 +65,35 @@ public final class WarmUp implements AutoCloseable {
                     "Warmed up with {} statements in {} ms",
                     statementCount,
                     (System.nanoTime() - startNanos) / 1_000_000);
-        } catch (IOException | NyalaException e) {
+        } catch (IOException | UncheckedIOException | NyalaException e) {
             LOG.warn("The warm-up failed, so the first queries will be slower", e);
         }
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         sessions.forEach(LocalSession::close);
         engines.forEach(ExecutionEngine::close);
         transports.forEach(NettyTransport::close);
-        deleteDirectory();
+        FileTrees.deleteTree(directory);
     }
 
     /** The workers take turns as coordinator, so that each has files which the other must read through it. */
     int runStatements(int roundCount, BooleanSupplier isTimedOut) throws IOException {
-        deleteDirectory();
+        FileTrees.deleteTree(directory);
         startWorkers();
         List<String> statements = readStatements();
+        List<String> queries =
+                statements.stream().filter(QUERY_PATTERN.asPredicate()).toList();
+        List<String> sequence = new ArrayList<>(statements);
+        sequence.addAll(
+                statements.indexOf(queries.getLast()) + 1,
+                Collections.nCopies(roundCount - 1, queries).stream()
+                        .flatMap(List::stream)
+                        .toList());
         int index = 0;
-        while (index < roundCount * statements.size() && !isTimedOut.getAsBoolean()) {
-            sessions.get(index % sessions.size()).executeStatement(statements.get(index % statements.size()));
+        while (index < sequence.size() && !isTimedOut.getAsBoolean()) {
+            sessions.get(index % sessions.size()).executeStatement(sequence.get(index));
             index++;
         }
         return index;
@@ -109,16 +121,6 @@ public final class WarmUp implements AutoCloseable {
                     EXECUTION_CONFIG,
                     directory.resolve(worker.name()));
             sessions.add(new LocalSession(coordinator, "admin"));
-        }
-    }
-
-    private void deleteDirectory() throws IOException {
-        if (Files.exists(directory)) {
-            try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path path : paths.toList().reversed()) {
-                    Files.delete(path);
-                }
-            }
         }
     }
 }

@@ -143,6 +143,11 @@ class MembershipSimulationTest {
         MembershipScenario scenario = new MembershipScenario(0, WORKER_COUNT, DEFAULT);
         scenario.cluster.getClient("worker-7").setLoadSupplier(() -> 100);
         scenario.workers.subList(1, 9).forEach(scenario.cluster.getClient("worker-0")::reportSlowNode);
+        scenario.workers.subList(1, 9).forEach(scenario.cluster.getClient("worker-0")::reportSlowNode);
+        scenario.simulator.runFor(Duration.ofSeconds(2));
+        assertThat(scenario.cluster.getClient("worker-19").getView().getWorkers())
+                .noneMatch(WorkerInfo::slow);
+        scenario.workers.subList(1, 9).forEach(scenario.cluster.getClient("worker-0")::reportSlowNode);
         scenario.simulator.runFor(Duration.ofSeconds(3));
         MembershipClient observer = scenario.cluster.getClient("worker-19");
         assertThat(observer.getView().findWorker("worker-7").load()).isEqualTo(96);
