@@ -69,7 +69,7 @@ final class StartDecoder {
         for (DataFile file : FileListCodec.decodeFiles(scan.getFiles())) {
             List<String> workerNames = scan.getReplicasCount() == 0
                     ? List.of()
-                    : scan.getReplicas(splits.size()).getNamesList();
+                    : scan.getReplicas(splits.size()).getWorkerNamesList();
             splits.add(createSplit(
                     file, Objects.requireNonNull(mappings.get(file.columnMappingId())), workerNames, localName));
         }

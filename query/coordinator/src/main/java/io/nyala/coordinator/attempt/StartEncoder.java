@@ -5,11 +5,11 @@ import io.netty.buffer.Unpooled;
 import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
 import io.nyala.coordinator.exchange.Endpoint;
 import io.nyala.coordinator.proto.EndpointSpec;
+import io.nyala.coordinator.proto.FileSpec;
 import io.nyala.coordinator.proto.FragmentSpec;
 import io.nyala.coordinator.proto.MappingSpec;
 import io.nyala.coordinator.proto.ScanSpec;
 import io.nyala.coordinator.proto.StartRequest;
-import io.nyala.coordinator.proto.WorkerList;
 import io.nyala.coordinator.schedule.Participant;
 import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.coordinator.schedule.Schedule.ReplicatedFile;
@@ -127,7 +127,7 @@ final class StartEncoder {
         schedule.replicatedFiles().forEach((scanId, files) -> {
             ScanSpec.Builder scan = createScanSpec(
                     scanId, files.stream().map(ReplicatedFile::file).toList());
-            files.forEach(entry -> scan.addReplicas(WorkerList.newBuilder().addAllNames(entry.workerNames())));
+            files.forEach(entry -> scan.addReplicas(FileSpec.newBuilder().addAllWorkerNames(entry.workerNames())));
             start.addScans(scan);
         });
         return start.build();

@@ -8,12 +8,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
+    private static final int QUERY_COUNT = 11;
+
     @Test
     void runsEveryStatementAndLeavesNoFile(@TempDir Path root) throws IOException {
         Path directory = root.resolve("warm-up");
         try (WarmUp warmUp = new WarmUp(directory)) {
             assertThat(warmUp.runStatements(2, () -> false))
-                    .isEqualTo(2 * WarmUp.readStatements().size());
+                    .isEqualTo(WarmUp.readStatements().size() + QUERY_COUNT);
         }
         assertThat(directory).doesNotExist();
     }
