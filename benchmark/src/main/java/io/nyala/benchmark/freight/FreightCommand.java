@@ -149,6 +149,7 @@ public final class FreightCommand {
             throws Exception {
         FreightData data = dataOptions.createData();
         List<String> urls = Files.readAllLines(urlsFile);
+        WorkloadDriver.resetTables(data, urls);
         Map<String, WorkloadDriver.Target> targets = new LinkedHashMap<>();
         targets.put("Nyala", sessionIndex -> BenchmarkCluster.openConnection(urls.get(sessionIndex % urls.size())));
         if (trinoUrl != null) {

@@ -78,9 +78,7 @@ public final class WorkloadDriver {
     }
 
     public RunRecord runWorkload() throws SQLException, InterruptedException, ExecutionException {
-        if (!options.isReadOnly) {
-            writes.resetTables();
-        }
+        writes.resetTables();
         openSessions();
         List<Arrival> arrivals = drawArrivals();
         int sentCount = 0;
@@ -130,6 +128,11 @@ public final class WorkloadDriver {
     /** Ends a run without writes early. */
     public void stopArrivals() {
         stopped = true;
+    }
+
+    /** Undoes the writes of an earlier run. */
+    public static void resetTables(FreightData data, List<String> urls) throws SQLException {
+        new WriteTraffic(data, urls).resetTables();
     }
 
     static void sleepUntil(long dueNanos) {

@@ -56,6 +56,9 @@ final class WriteTraffic {
 
     /** Undoes the writes of an earlier run. */
     void resetTables() throws SQLException {
+        if (urls.isEmpty()) {
+            return;
+        }
         try (Connection connection = openRandomConnection();
                 Statement statement = connection.createStatement()) {
             statement.execute("ALTER TABLE shipments DROP PARTITION (ship_day = DATE '%s')"
