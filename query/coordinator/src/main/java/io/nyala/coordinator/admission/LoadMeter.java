@@ -6,17 +6,20 @@ import io.nyala.health.WorkerInfo;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Computes a worker's load figure: ten times the mean number of queries per processor that wanted to run. */
+/** Computes a worker's load figure: the recent mean number of queries per processor that were ready to run, in percent. */
 public final class LoadMeter {
     /** The load at which a worker has more than one query per processor, so that further ones queue. */
-    private static final int OVERLOAD_THRESHOLD = 15;
+    private static final int OVERLOAD_THRESHOLD = 150;
 
-    private static final double LOAD_PER_QUERY = 10;
+    private static final double LOAD_PER_QUERY = 100;
+    /** One large query fills a second, so single readings say little about the next one. */
+    private static final double READING_WEIGHT = 0.3;
 
     private final MonotonicClock clock;
     private final int processorCount;
     private final LongAdder demandNanos = new LongAdder();
     private long lastReadNanos;
+    private double load;
 
     public LoadMeter(MonotonicClock clock, int processorCount) {
         this.clock = clock;
@@ -29,12 +32,13 @@ public final class LoadMeter {
         demandNanos.add(nanos);
     }
 
-    /** Returns the load since the previous call. */
+    /** Returns the load, including the demand since the previous call. */
     public synchronized int readLoad() {
         long nowNanos = clock.getNanos();
         double queryCount = (double) demandNanos.sumThenReset() / (double) Math.max(1, nowNanos - lastReadNanos);
         lastReadNanos = nowNanos;
-        return (int) Math.min(LOAD_PER_QUERY * queryCount / processorCount, 100_000);
+        load += READING_WEIGHT * (Math.min(LOAD_PER_QUERY * queryCount / processorCount, 100_000) - load);
+        return (int) load;
     }
 
     /** Whether most of the available workers are overloaded. */

@@ -16,9 +16,10 @@ import java.util.Map;
  * on few workers, and a large one is balanced over all of them.
  */
 final class ReplicaChooser {
-    /** The load figure of a worker that has as many running queries as processors. */
-    static final double SATURATED_LOAD = 10;
+    /** The load at which a worker counts as half as fast. A slow machine shows as a higher load for the same work. */
+    private static final double HALF_SPEED_LOAD = 25;
 
+    private static final double MAX_LOAD_PENALTY = 500;
     private static final double SLOW_PENALTY = 1e3;
     private static final double SUSPECT_PENALTY = 1e6;
     private static final double AVOIDED_PENALTY = 1e9;
@@ -104,7 +105,7 @@ final class ReplicaChooser {
             candidate.openingNanos =
                     input.nodeOpeningNanos() + input.latencies().getLatencyNanos(name);
             // Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike.
-            candidate.slowdown = (1 + worker.load() / SATURATED_LOAD)
+            candidate.slowdown = Math.min(1 + worker.load() / HALF_SPEED_LOAD, MAX_LOAD_PENALTY)
                     * (1 + JITTER * input.random().nextDouble())
                     * getPenalty(worker);
             return candidate;
