@@ -11,6 +11,7 @@ public final class LoadMeter {
     /** The load at which a worker has more than one query per processor, so that further ones queue. */
     private static final int OVERLOAD_THRESHOLD = 150;
 
+    private static final int BUSY_THRESHOLD = 50;
     private static final double LOAD_PER_QUERY = 100;
     /** One large query fills a second, so single readings say little about the next one. */
     private static final double READING_WEIGHT = 0.3;
@@ -39,6 +40,12 @@ public final class LoadMeter {
         lastReadNanos = nowNanos;
         load += READING_WEIGHT * (Math.min(LOAD_PER_QUERY * queryCount / processorCount, 100_000) - load);
         return (int) load;
+    }
+
+    /** Whether the worker's load is enough to explain that it is late. */
+    public static boolean isWorkerBusy(MembershipView view, String workerName) {
+        WorkerInfo worker = view.findWorker(workerName);
+        return worker != null && worker.load() >= BUSY_THRESHOLD;
     }
 
     /** Whether most of the available workers are overloaded. */
