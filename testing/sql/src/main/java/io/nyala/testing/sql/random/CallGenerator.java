@@ -137,9 +137,13 @@ final class CallGenerator {
                 "UNBOUNDED FOLLOWING");
         int startIndex = choices.chooseBelow(bounds.size() - 1);
         int endIndex = Math.max(1, startIndex + choices.chooseBelow(bounds.size() - startIndex));
+        // PostgreSQL's first_value, last_value and nth_value mishandle EXCLUDE TIES in a frame without the current row.
+        int currentRowIndex = bounds.indexOf("CURRENT ROW");
+        boolean canExcludeTies = !unit.equals("ROWS") || (startIndex <= currentRowIndex && endIndex >= currentRowIndex);
         return " " + unit + " BETWEEN " + bounds.get(startIndex) + " AND " + bounds.get(endIndex)
                 + (choices.chooseWithPercent(25)
-                        ? choices.chooseFrom(" EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES")
+                        ? choices.chooseFrom(
+                                " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", canExcludeTies ? " EXCLUDE TIES" : "")
                         : "");
     }
 

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,15 @@ public final class DifferentialRun {
      * @param nonEmptyCount those of them that returned rows
      */
     public record Report(int comparedCount, int nonEmptyCount, List<String> differences) {}
+
+    private static final Set<OptionalRule> SHUFFLE_AVOIDING_RULES =
+            Set.of(OptionalRule.REPLICATE_SCANS, OptionalRule.BROADCAST_JOINS, OptionalRule.GATHER_SMALL_INPUTS);
+    /** Without these, a correlated subquery over large tables needs too much time and memory. */
+    private static final Set<OptionalRule> CROSS_PRODUCT_AVOIDING_RULES = Set.of(
+            OptionalRule.PUSH_PREDICATES,
+            OptionalRule.INFER_PREDICATES,
+            OptionalRule.SIMPLIFY_SUBQUERIES,
+            OptionalRule.REORDER_JOINS);
 
     private final Connection nyala;
     private final Connection postgres;
@@ -50,7 +60,7 @@ public final class DifferentialRun {
             }
             comparedCount++;
             nonEmptyCount += expected.rows().isEmpty() ? 0 : 1;
-            for (String disabledRules : List.of("", chooseDisabledRules(new Choices(~seed)))) {
+            for (String disabledRules : List.of("", chooseDisabledRules(new Choices(~seed), query))) {
                 String difference = findDifference(query, expected, disabledRules);
                 if (difference != null) {
                     differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s;"
@@ -81,10 +91,16 @@ public final class DifferentialRun {
         LocalCluster.executeSql(postgres, "SET statement_timeout = '500ms'");
     }
 
-    private static String chooseDisabledRules(Choices choices) {
-        int percent = choices.chooseFrom(List.of(15, 50, 100));
+    /** Without CHECK_BENEFITS the optimizer applies its cost-based rewrites even to tiny tables. */
+    private static String chooseDisabledRules(Choices choices, QueryGenerator.GeneratedQuery query) {
+        int percent = choices.chooseFrom(List.of(0, 15, 15, 50, 100));
+        boolean isShuffled = choices.chooseWithPercent(40);
+        boolean skipsBenefitChecks = percent == 0 || choices.chooseWithPercent(50);
         return Arrays.stream(OptionalRule.values())
-                .filter(_ -> choices.chooseWithPercent(percent))
+                .filter(rule -> choices.chooseWithPercent(percent)
+                        || (isShuffled && SHUFFLE_AVOIDING_RULES.contains(rule))
+                        || (skipsBenefitChecks && rule == OptionalRule.CHECK_BENEFITS))
+                .filter(rule -> !query.readsLargeTables() || !CROSS_PRODUCT_AVOIDING_RULES.contains(rule))
                 .map(OptionalRule::name)
                 .collect(Collectors.joining(","));
     }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /** Generates one deterministic query. A budget of tables bounds its size and its run time. */
 final class QueryGenerator {
     /** @param isOrdered whether the query defines the order of all its rows */
-    record GeneratedQuery(String sql, boolean isOrdered) {}
+    record GeneratedQuery(String sql, boolean isOrdered, boolean readsLargeTables) {}
 
     private record Source(String sql, List<TypedSql> columns) {}
 
@@ -44,7 +44,8 @@ final class QueryGenerator {
         boolean isOrdered = choices.chooseWithPercent(25);
         return new GeneratedQuery(
                 with + generateBody(types, List.of()) + (isOrdered ? generateOrderAndLimit(types.size()) : ""),
-                isOrdered);
+                isOrdered,
+                readsLargeTables);
     }
 
     boolean canAddQuery() {
@@ -139,8 +140,8 @@ final class QueryGenerator {
                     isSingleRow || choices.chooseWithPercent(20) ? List.of() : generateKeys(source.columns());
             CallGenerator aggregates = new CallGenerator(choices, this, source.columns());
             calls.addAll(choices.generateList(3, () -> aggregates.generateAggregate(false)));
-            values = Stream.concat(keys.stream(), calls.stream()).toList();
             clauses += keys.isEmpty() ? " GROUP BY ()" : generateGroupBy(keys, calls);
+            values = Stream.concat(keys.stream(), calls.stream()).toList();
             if (choices.chooseWithPercent(20)) {
                 clauses += " HAVING "
                         + generateWithoutSubqueries(
