@@ -9,8 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -30,9 +28,6 @@ public record TpcdsSuite(double scaleFactor) implements TpcSuite {
             Table.STORE_RETURNS, 0.8,
             Table.CATALOG_RETURNS, 0.4,
             Table.WEB_RETURNS, 0.4);
-
-    private static final Pattern HIERARCHY_DEFINITION =
-            Pattern.compile("(?i)(grouping\\(\\w+\\) \\+ grouping\\(\\w+\\)) AS lochierarchy");
 
     @Override
     public String getName() {
@@ -75,8 +70,9 @@ public record TpcdsSuite(double scaleFactor) implements TpcSuite {
             text = text.replace("DECIMAL(15, 4)", "DOUBLE PRECISION");
         }
         // PostgreSQL allows an output name in ORDER BY only by itself, not inside an expression.
-        Matcher hierarchy = HIERARCHY_DEFINITION.matcher(text);
-        return hierarchy.find() ? text.replace("WHEN lochierarchy", "WHEN " + hierarchy.group(1)) : text;
+        return text.contains("WHEN lochierarchy")
+                ? text.replaceFirst("(?s)(.*)(ORDER BY.*)", "SELECT * FROM ($1) ranked $2")
+                : text;
     }
 
     private TableDefinition defineTable(Table table) {
