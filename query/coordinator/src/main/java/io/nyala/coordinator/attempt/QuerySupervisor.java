@@ -161,8 +161,11 @@ final class QuerySupervisor {
         }
         names.forEach(exclusions::avoidWorker);
         if (verdict.isConfirmed()) {
-            // Load hints already steer work from a busy worker. Idling it would overload the holders of its other replicas.
-            names.stream().filter(name -> !LoadMeter.isWorkerBusy(runner.membership.getView(), name)).forEach(runner.membership::reportSlowNode);
+            // Load hints already steer work from a busy worker. Idling it would overload the holders of its other
+            // replicas.
+            names.stream()
+                    .filter(name -> !LoadMeter.isWorkerBusy(runner.membership.getView(), name))
+                    .forEach(runner.membership::reportSlowNode);
         }
         Schedule schedule;
         try {

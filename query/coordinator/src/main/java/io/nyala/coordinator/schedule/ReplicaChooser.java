@@ -23,6 +23,7 @@ final class ReplicaChooser {
     private static final double SLOW_PENALTY = 1e3;
     private static final double SUSPECT_PENALTY = 1e6;
     private static final double AVOIDED_PENALTY = 1e9;
+    private static final double UNUSED_WORKER_PENALTY = 20;
     private static final double JITTER = 0.2;
 
     private final SchedulingInput input;
@@ -77,11 +78,21 @@ final class ReplicaChooser {
                 .filter(worker -> !input.exclusions().isExcluded(worker))
                 .map(this::getCandidate)
                 .filter(candidate -> candidate.slowdown < SLOW_PENALTY)
-                .sorted(Comparator.comparingDouble(candidate -> candidate.slowdown * (candidate.isUsed ? 1 : 2)))
+                .map(candidate -> Map.entry(candidate, drawRank(candidate)))
+                .sorted(Map.Entry.comparingByValue())
                 .limit(nodeCount)
+                .map(Map.Entry::getKey)
                 .toList();
         chosen.forEach(this::useWorker);
         return chosen.isEmpty() ? List.of(participants.getFirst()) : chosen;
+    }
+
+    /** A weighted draw. Taking the least loaded workers would send every coordinator's shuffles to the same ones. */
+    private double drawRank(Participant candidate) {
+        return candidate.slowdown
+                * candidate.slowdown
+                * (candidate.isUsed ? 1 : UNUSED_WORKER_PENALTY)
+                * input.random().nextExponential();
     }
 
     private List<Participant> getReplicaCandidates(DataFile file) {
