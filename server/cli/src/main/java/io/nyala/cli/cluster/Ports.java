@@ -3,18 +3,12 @@ package io.nyala.cli.cluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Finds and checks loopback ports by binding them. */
 public final class Ports {
     private static final int MAX_PORT = 65_534;
 
     private Ports() {}
-
-    /** Returns the base port of a temporary cluster: random, against concurrent callers, and below the ephemeral ports. */
-    public static int findRandomRange(int nodeCount) {
-        return findFreeRange(ThreadLocalRandom.current().nextInt(21_000, 31_000), NodeSpec.PORT_COUNT * nodeCount);
-    }
 
     /** Returns the first port, from startPort up, that begins portCount consecutive free ports. */
     public static int findFreeRange(int startPort, int portCount) {

@@ -7,7 +7,7 @@ import io.nyala.cli.cluster.ClusterLauncher;
 import io.nyala.cli.cluster.ClusterOptions;
 import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeSpec;
-import io.nyala.cli.cluster.Ports;
+import io.nyala.cli.cluster.PortReservation;
 import io.nyala.cli.demo.DemoCommand;
 import io.nyala.cli.demo.SampleScript;
 import io.nyala.daemon.Daemon;
@@ -58,10 +58,11 @@ public final class TrainingRun {
     }
 
     private static void runWorkload(Path root) {
-        try {
+        try (PortReservation ports = PortReservation.reservePorts(WORKER_COUNT + 4)) {
             ClusterDirectory directory = new ClusterDirectory(root);
-            int basePort = Ports.findRandomRange(WORKER_COUNT + 4);
-            ClusterSpec spec = ClusterSpec.create(new ClusterOptions(WORKER_COUNT, 3, basePort, null, Map.of()));
+
+            ClusterSpec spec =
+                    ClusterSpec.create(new ClusterOptions(WORKER_COUNT, 3, ports.getBasePort(), null, Map.of()));
             directory.writeSpec(spec);
             List<Daemon> daemons = startDaemons(directory, spec);
             ClusterLauncher launcher = new ClusterLauncher(directory);

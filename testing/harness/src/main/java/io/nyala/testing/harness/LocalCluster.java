@@ -6,7 +6,7 @@ import io.nyala.cli.cluster.ClusterOptions;
 import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeProcess;
 import io.nyala.cli.cluster.NodeSpec;
-import io.nyala.cli.cluster.Ports;
+import io.nyala.cli.cluster.PortReservation;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Setting;
 import java.io.IOException;
@@ -37,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final ClusterDirectory directory;
     private final ClusterLauncher launcher;
+    private final PortReservation ports;
     private ClusterSpec spec;
 
     @FunctionalInterface
@@ -49,7 +50,8 @@ public final class LocalCluster implements AutoCloseable {
         void run() throws IOException, InterruptedException;
     }
 
-    private LocalCluster(Path root, ClusterOptions options) {
+    private LocalCluster(Path root, PortReservation ports, ClusterOptions options) {
+        this.ports = ports;
         directory = new ClusterDirectory(root);
         launcher = new ClusterLauncher(directory);
         spec = callUnchecked(() -> launcher.startCluster(options));
@@ -71,9 +73,11 @@ public final class LocalCluster implements AutoCloseable {
         allSettings.put(
                 Setting.PARENT_PID.key(), Long.toString(ProcessHandle.current().pid()));
         allSettings.putIfAbsent(Setting.WARM_UP_ROUNDS.key(), "0");
-        int basePort = Ports.findRandomRange(workerCount + 1 + catalogReplicaCount);
+        PortReservation ports = PortReservation.reservePorts(workerCount + 1 + catalogReplicaCount);
         return new LocalCluster(
-                root, new ClusterOptions(workerCount, catalogReplicaCount, basePort, heapBytes, allSettings));
+                root,
+                ports,
+                new ClusterOptions(workerCount, catalogReplicaCount, ports.getBasePort(), heapBytes, allSettings));
     }
 
     public List<String> getWorkerNames() {
@@ -230,6 +234,7 @@ public final class LocalCluster implements AutoCloseable {
     @Override
     public void close() {
         killAllNodes();
+        runUnchecked(ports::close);
     }
 
     private NodeSpec getWorker(int workerIndex) {

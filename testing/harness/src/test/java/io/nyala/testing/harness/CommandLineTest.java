@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.cli.ConnectionOptions;
 import io.nyala.cli.NyalaCommand;
-import io.nyala.cli.cluster.Ports;
+import io.nyala.cli.cluster.PortReservation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -33,18 +33,21 @@ class CommandLineTest {
     @TempDir
     Path directory;
 
+    private final PortReservation ports = PortReservation.reservePorts(6);
+
     private record Outcome(int status, String output) {}
 
     @AfterEach
-    void stopCluster() {
+    void stopCluster() throws IOException {
         runCommand("cluster", "stop", "--dir", directory.toString());
+        ports.close();
     }
 
     @Test
     void clusterWithTlsKeepsItsDataAcrossAStop() throws IOException, SQLException {
         String root = directory.toString();
         String parentPid = "parent-pid=" + ProcessHandle.current().pid();
-        String basePort = Integer.toString(Ports.findRandomRange(6));
+        String basePort = Integer.toString(ports.getBasePort());
         assertThat(runCommand(
                                 "cluster",
                                 "start",
@@ -91,6 +94,39 @@ class CommandLineTest {
                         .isNotEmpty()
                         .allSatisfy(file -> assertThat(file).content().doesNotContain(secret));
             }
+        }
+    }
+
+    @Test
+    void removedWorkersHandOverTheirFilesAndStayOut() throws SQLException {
+        try (LocalCluster cluster = LocalCluster.start(directory, 5)) {
+            String url = cluster.getSqlUrl(0);
+            cluster.executeSql(0, "CREATE TABLE spread (id bigint, part bigint) PARTITIONED BY (part)");
+            cluster.executeSql(0, "INSERT INTO spread SELECT id, id % 30 FROM generate_series(1, 3000) AS series (id)");
+            assertThat(runCommand("node", "remove", "--url", url, "worker-9").output())
+                    .contains("no worker named worker-9");
+
+            assertThat(runCommand("node", "remove", "--url", url, "worker-5").output())
+                    .contains("Removed worker-5");
+            Await.waitUntil(
+                    "the worker exits", () -> cluster.findProcess("worker-5").isEmpty());
+            cluster.killNodes("worker-4");
+            Await.waitUntil(
+                    "the worker is dead", () -> cluster.readMetric("worker-1", "nyala_workers{state=\"dead\"}") == 2);
+            assertThat(runCommand("node", "remove", "--url", url, "worker-4").output())
+                    .contains("Removed worker-4");
+            Await.waitUntil(
+                    "all files have three replicas",
+                    () -> cluster.executeSql(0, "SELECT 1 FROM system.files WHERE live_replica_count < 3")
+                            .isEmpty());
+
+            cluster.startAllNodes();
+            Await.waitUntil(
+                    "the removed workers exit",
+                    () -> cluster.findProcess("worker-4").isEmpty()
+                            && cluster.findProcess("worker-5").isEmpty());
+            cluster.executeSql(1, "INSERT INTO spread VALUES (0, 0)");
+            assertThat(cluster.executeSql(2, "SELECT count(*) FROM spread")).containsExactly(List.of("3001"));
         }
     }
 

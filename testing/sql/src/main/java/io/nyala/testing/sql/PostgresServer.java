@@ -25,7 +25,7 @@ public final class PostgresServer implements AutoCloseable {
     private static final String USER_NAME = "oracle";
     private static final String UNPRIVILEGED_ACCOUNT = "nobody";
     private static final int FIRST_PORT = 31_100;
-    private static final int LAST_PORT = 32_500;
+    private static final int LAST_PORT = 32_700;
     private static final Pattern PARTITION_CLAUSE = Pattern.compile("(?i)\\s+PARTITIONED BY \\([^)]*\\)");
 
     private final Path directory = Files.createTempDirectory("nyala-postgres-");

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -39,7 +40,7 @@ class MembershipFaultTest {
     private static LocalCluster cluster;
 
     @BeforeAll
-    static void startCluster(@TempDir Path directory) throws SQLException {
+    static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws SQLException {
         cluster = LocalCluster.start(directory, WORKER_COUNT, 1, 256L << 20, Map.of());
         cluster.executeSql(0, ReadLoad.CREATE_TABLE);
         cluster.executeSql(0, ReadLoad.FILL_TABLE);

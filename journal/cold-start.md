@@ -1,0 +1,53 @@
+# Cold start and idle cost
+
+## Problem
+
+Each of 250 coordinators plans one query every few seconds, so most code runs cold. In a fresh worker the first
+one-partition aggregate took 729 ms, and a warm one takes a few milliseconds.
+
+All figures are from a four-worker cluster with the demo's tables, on a shared 32-core machine at a load average of 240 to
+670. Times are therefore high and noisy; memory is not affected.
+
+## The AOT cache
+
+`bin/aot-cache` runs all roles in one JVM with `-XX:AOTCacheOutput`, so one cache of about 97 MB serves every process.
+One run each, without a warm-up:
+
+| | First lookup | Next two queries, with joins | Worker CPU until idle | Private memory |
+|---|---|---|---|---|
+| No cache | 729 ms | 775, 866 ms | 3.1 s | 100 MB |
+| Cache, relocated (the JDK's default) | 130 ms | 309, 312 ms | 2.1 s | 143 MB |
+| Cache, `-XX:ArchiveRelocationMode=0` | 140 ms | 283, 374 ms | 2.3 s | 104 MB |
+
+By default the JVM maps the cache at a random address and patches it, which makes 40 MB more of it private in each process:
+10 GB for 250 workers. Even without relocation 39 MB of it is dirty, because all cached classes are loaded at start. A cache
+per role would shrink that; it was not tried.
+
+The cache is valid only for the exact JDK and jar times, so it is recorded on the target machine and not shipped.
+
+## The warm-up
+
+With the cache, the first query still took over 100 ms. The likely rest is class initialisation and the `invokedynamic` sites
+that the cache does not link, such as pattern switches and record methods; this was not profiled.
+
+| Option | Why not, or why |
+|---|---|
+| Queries on `generate_series` | They reach neither the Parquet reader nor remote starts |
+| Queries on real tables | A new cluster has none, and they would appear in history and metrics |
+| Two private workers in the process, with metadata in memory | Chosen: the real coordinator, transport, executor, writer and reader run, and no other node is needed |
+
+Workers with one processor, 15 statements per round on a 2,000-row table:
+
+| Rounds | Warm-up time | First lookup | Next two queries | Worker CPU until idle | Private memory |
+|---|---|---|---|---|---|
+| 0 (two runs) | | 273, 145 ms | 377, 411; 357, 223 ms | 2.2 s | 95 MB |
+| 1 (two runs) | 1.0, 0.8 s | 19, 21 ms | 134, 170; 111, 117 ms | 4.7, 5.1 s | 118, 121 MB |
+| 5 | 2.1 s | 19 ms | 58, 98 ms | 8.7 s | 138 MB |
+
+The first round removes the linking cost. Further rounds only feed the JIT, at about 1 s of CPU each, so the launcher, whose
+workers share one machine, uses one.
+
+## Idle wake-ups
+
+An idle worker woke 10 times a second on its control loop and 5 times in JVM service threads. The silence timer now ticks
+twice a second instead of four times, and `bin/jvm.options` lengthens the two JVM intervals.

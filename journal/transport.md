@@ -1,0 +1,37 @@
+# The transport
+
+## Problem
+
+A query to 250 workers is one message to each and one back, so the cost per message bounds its latency. Heartbeats, cancels
+and fence polls must not wait behind rows. And 250 workers with 249 peers each must be nearly free when idle.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Threads | One control event loop, and one data loop per four processors. An accepted channel starts on the control loop, and is registered again on a data loop once its handshake names another lane | One shared group: a handler that copies a large batch would delay heartbeats. A port per lane: more to configure |
+| Writing | Senders append to a queue per connection, and one task writes all queued frames with one flush | `writeAndFlush` per message: a system call each, and a message sent on the loop could pass one queued from another thread |
+| Silence | A watch is an atomic counter. One timer per loop visits only the watched connections | A timer per watch: 250 timers per wide query |
+| Handshake | The acceptor sends a nonce first, and reveals its name and proof last | Initiator first saves half a round trip, but hands a name and an HMAC to anyone who connects |
+| Simulation | `RpcTransport` and `Scheduler` are interfaces, and protocols take time and threads only from them | Pure message-in, action-out machines with separate glue: the reconnect and subscription glue, where mistakes are likeliest, would not have been simulated |
+
+A ping can be queued behind a long transfer on a slow link. So a receiver that reads bytes without completing a frame
+answers as if it had been pinged.
+
+## Measurements
+
+`FanOutTest` with `-Dnyala.peerCount=250 -Dnyala.roundCount=600`: one JVM, loopback, a 4 KiB request and a 64-byte answer per
+peer. The 32-core machine was shared (load average 50-100), and each row is one run. CPU is the calling thread plus the
+coordinator's control loop.
+
+| | First round, with connecting | Rounds 2-21, median | Second half, median | CPU in the second half |
+|---|---|---|---|---|
+| Plain | 600 ms | 16.2 ms | 11.0 ms | 12.1 ms |
+| TLS 1.3, JDK provider | 1,438 ms | 22.4 ms | 10.7 ms | 11.8 ms |
+
+The TLS run came second in the same JVM, so it had warmer transport code. Once connected, TLS costs less than the noise of
+this test. Its handshakes are the cost, so their public-key operations run on a thread of their own, and workers open their
+control connections at start, 32 every 100 ms.
+
+Data connections are opened on demand. Opening them ahead would double the 62,000 connections of 250 workers to save one
+handshake, about two round trips, per pair; this was estimated, not measured.
