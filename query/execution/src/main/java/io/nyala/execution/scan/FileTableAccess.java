@@ -16,7 +16,10 @@ public record FileTableAccess(FileStore store) implements TableAccess {
     @Override
     public SourceFactory createScan(
             PlanNode.TableScan scan, List<ScanSplit> splits, List<ColumnFilter> filters, OperatorContext context) {
-        return new ScanQueue(store, new ScanProgram(scan, filters), splits, context);
+        boolean prefersLastFiles =
+                filters.stream().anyMatch(filter -> filter.filter().prefersLastFiles());
+        return new ScanQueue(
+                store, new ScanProgram(scan, filters), prefersLastFiles ? splits.reversed() : splits, context);
     }
 
     @Override

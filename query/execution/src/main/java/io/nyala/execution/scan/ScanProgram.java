@@ -94,6 +94,8 @@ final class ScanProgram {
 
     private void addPredicate(ScanPredicate predicate) {
         boolean isPerPartition = Arrays.stream(predicate.columnIndexes()).allMatch(this::isPartitionKey)
+                && (predicate.runtimeFilter() == null
+                        || !predicate.runtimeFilter().isDynamic())
                 && (predicate.isReorderable() || !FunctionRegistry.isVolatile(predicate.condition()));
         (isPerPartition ? partitionPredicates : rowPredicates).add(predicate);
     }

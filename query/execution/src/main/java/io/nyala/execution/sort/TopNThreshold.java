@@ -67,6 +67,16 @@ public final class TopNThreshold implements RuntimeFilter, FilterProvider {
     }
 
     @Override
+    public boolean isDynamic() {
+        return true;
+    }
+
+    @Override
+    public boolean prefersLastFiles() {
+        return key.isDescending();
+    }
+
+    @Override
     public CompletableFuture<Void> subscribe() {
         return Pipeline.READY;
     }

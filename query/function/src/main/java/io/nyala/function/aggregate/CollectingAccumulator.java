@@ -63,11 +63,13 @@ public final class CollectingAccumulator implements Accumulator {
     private final EvaluationContext context;
     private final List<VectorBuilder> columns = new ArrayList<>();
     private final List<Accumulator> parameters = new ArrayList<>();
-    /** The rows of a group form a linked list from its last row. */
-    private int[] previousRows = new int[0];
-
-    private int[] lastRows = new int[0];
+    private int[] rowGroups = new int[0];
     private int[] rowCounts = new int[0];
+
+    /** The rows in group order, and the end of each group among them. Null after a change. */
+    private int @Nullable [] groupedRows;
+
+    private int[] groupEnds = new int[0];
 
     private CollectingAccumulator(Definition definition, EvaluationContext context) {
         this.definition = definition;
@@ -93,7 +95,7 @@ public final class CollectingAccumulator implements Accumulator {
             columns.get(index).appendRows(arguments[index], rows, keptCount);
         }
         for (int index = 0; index < keptCount; index++) {
-            linkRow(StrictAccumulator.getGroup(groupIds, rows[index]), firstRow + index);
+            assignRow(StrictAccumulator.getGroup(groupIds, rows[index]), firstRow + index);
         }
     }
 
@@ -112,7 +114,7 @@ public final class CollectingAccumulator implements Accumulator {
                 columns.get(index).appendVector(batch.getColumn(index));
             }
             for (int newRow = firstRow; newRow < columns.getFirst().size(); newRow++) {
-                linkRow(StrictAccumulator.getGroup(groupIds, row), newRow);
+                assignRow(StrictAccumulator.getGroup(groupIds, row), newRow);
             }
         }
     }
@@ -159,8 +161,8 @@ public final class CollectingAccumulator implements Accumulator {
     /** Counts the values three times, to cover the copies that getStates and getResults make. */
     @Override
     public long getRetainedBytes() {
-        return 4L * previousRows.length
-                + 8L * lastRows.length
+        return 8L * rowGroups.length
+                + 8L * rowCounts.length
                 + 3
                         * columns.stream()
                                 .mapToLong(VectorBuilder::getRetainedBytes)
@@ -176,29 +178,42 @@ public final class CollectingAccumulator implements Accumulator {
         }
     }
 
-    private void linkRow(int group, int row) {
-        if (row >= previousRows.length) {
-            previousRows = Arrays.copyOf(previousRows, row + row / 2 + 16);
+    private void assignRow(int group, int row) {
+        if (row >= rowGroups.length) {
+            rowGroups = Arrays.copyOf(rowGroups, row + row / 2 + 16);
         }
-        previousRows[row] = lastRows[group];
-        lastRows[group] = row;
+        rowGroups[row] = group;
         rowCounts[group]++;
+        groupedRows = null;
     }
 
-    private FlatVector[] gatherGroup(int group) {
-        int[] rows = new int[rowCounts[group]];
-        for (int index = rows.length - 1, row = lastRows[group]; index >= 0; index--, row = previousRows[row]) {
-            rows[index] = row;
+    /** A stable counting sort of the rows by group. */
+    private int[] sortRowsByGroup() {
+        groupEnds = new int[rowCounts.length];
+        for (int group = 1; group < groupEnds.length; group++) {
+            groupEnds[group] = groupEnds[group - 1] + rowCounts[group - 1];
         }
+        int[] rows = new int[columns.getFirst().size()];
+        for (int row = 0; row < rows.length; row++) {
+            rows[groupEnds[rowGroups[row]]++] = row;
+        }
+        return rows;
+    }
+
+    /** group has at least one row. */
+    private FlatVector[] gatherGroup(int group) {
+        if (groupedRows == null) {
+            groupedRows = sortRowsByGroup();
+        }
+        int[] rows = Arrays.copyOfRange(groupedRows, groupEnds[group] - rowCounts[group], groupEnds[group]);
         FlatVector[] values = new FlatVector[columns.size()];
         Arrays.setAll(values, column -> columns.get(column).build().gatherRows(rows, rows.length));
         return values;
     }
 
     private void reserveGroups(int groupCount) {
-        if (groupCount > lastRows.length) {
-            lastRows = Arrays.copyOf(lastRows, Math.max(groupCount, 2 * lastRows.length));
-            rowCounts = Arrays.copyOf(rowCounts, lastRows.length);
+        if (groupCount > rowCounts.length) {
+            rowCounts = Arrays.copyOf(rowCounts, Math.max(groupCount, 2 * rowCounts.length));
         }
     }
 }
