@@ -78,6 +78,23 @@ class RoundTripTest {
                 .hasMessage("column \"c0\" has type integer in the file, which type smallint cannot hold exactly");
     }
 
+    @Test
+    void longValuesGetSmallPagesAndSmallBatches() throws IOException {
+        Path path = directory.resolve("file.parquet");
+        List<List<Object>> rows = IntStream.range(0, 300)
+                .mapToObj(row -> List.<Object>of(row + "x".repeat(100_000)))
+                .toList();
+        TestFiles.writeRows(path, List.of(DataType.TEXT), rows);
+
+        MemoryInput input = new MemoryInput(Files.readAllBytes(path));
+        ParquetFooter footer = FooterParser.readFooter(input);
+        ColumnReader reader =
+                new ColumnReader(TestFiles.getSupportedColumns(footer).getFirst(), DataType.TEXT);
+        assertThat(reader.readPageBounds(input, footer.rowGroups().getFirst())).hasSize(4);
+        assertThat(reader.getMaxBatchRowCount(footer.rowGroups().getFirst())).isEqualTo(16);
+        assertThat(TestFiles.readRows(input)).isEqualTo(rows);
+    }
+
     /** Reads windows of random size and density, with gaps, as a filtered scan does. */
     static void verifyRandomSelections(ParquetInput input, List<List<Object>> rows) {
         ParquetFooter footer = FooterParser.readFooter(input);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record ColumnChunk(
         long position,
         long length,
+        long uncompressedLength,
         CompressionCodec codec,
         long nullCount,
         byte @Nullable [] minimum,

@@ -136,6 +136,7 @@ public final class FooterParser {
         return new ColumnChunk(
                 position,
                 column.getTotal_compressed_size(),
+                column.getTotal_uncompressed_size(),
                 column.getCodec(),
                 statistics.isSetNull_count() ? statistics.getNull_count() : -1,
                 hasBounds || hasOldBounds

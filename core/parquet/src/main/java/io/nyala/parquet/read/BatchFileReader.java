@@ -16,6 +16,7 @@ public final class BatchFileReader {
     private final List<ColumnReader> columns;
     private int nextRow;
     private int endRow;
+    private int batchRowCount;
 
     public BatchFileReader(ParquetInput input, List<RowGroup> rowGroups, List<ColumnReader> columns) {
         this.input = input;
@@ -30,11 +31,15 @@ public final class BatchFileReader {
                 return null;
             }
             RowGroup rowGroup = rowGroups.next();
-            columns.forEach(column -> column.openRowGroup(input, rowGroup, true));
+            batchRowCount = Batch.TARGET_ROW_COUNT;
+            for (ColumnReader column : columns) {
+                column.openRowGroup(input, rowGroup, true);
+                batchRowCount = Math.min(batchRowCount, column.getMaxBatchRowCount(rowGroup));
+            }
             nextRow = 0;
             endRow = rowGroup.rowCount();
         }
-        int rowCount = Math.min(endRow - nextRow, Batch.TARGET_ROW_COUNT);
+        int rowCount = Math.min(endRow - nextRow, batchRowCount);
         Vector[] vectors = new Vector[columns.size()];
         for (int index = 0; index < vectors.length; index++) {
             vectors[index] = columns.get(index).readRows(nextRow, RowRanges.getSequence(rowCount), rowCount);

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * thread at a time.
  */
 public final class ColumnReader {
+    private static final long TARGET_VECTOR_BYTES = 2 << 20;
+
     private final FileColumn.Supported column;
     private final DataType type;
     private final ValueConverter converter;
@@ -75,6 +77,12 @@ public final class ColumnReader {
         } catch (ArithmeticException | NumberFormatException e) {
             throw new ParquetFormatException("a value of column \"" + column.name() + "\" is out of range", e);
         }
+    }
+
+    /** Returns how many rows of this column one vector should have at most: a power of two, small for long values. */
+    public int getMaxBatchRowCount(RowGroup rowGroup) {
+        long rowBytes = Math.max(1, getChunk(rowGroup).uncompressedLength() / rowGroup.rowCount());
+        return Integer.highestOneBit(Math.clamp(TARGET_VECTOR_BYTES / rowBytes, 1, Integer.MAX_VALUE));
     }
 
     public ValueBounds getBounds(RowGroup rowGroup) {

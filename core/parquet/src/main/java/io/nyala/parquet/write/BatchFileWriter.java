@@ -1,9 +1,13 @@
 package io.nyala.parquet.write;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.parquet.encoding.ByteSink;
 import io.nyala.parquet.write.ChunkWriter.WrittenChunk;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import java.io.Closeable;
@@ -38,6 +42,7 @@ public final class BatchFileWriter implements Closeable {
     private static final int PAGE_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
 
     private static final long MAX_PAGE_BYTES = 2 << 20;
+    private static final long MAX_VALUE_BYTES = 128 << 20;
     private static final long MAX_ROW_GROUP_BYTES = 96L << 20;
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
@@ -171,9 +176,26 @@ public final class BatchFileWriter implements Closeable {
 
         void sealPage() {
             if (openPage != null) {
-                pages.add(PageContent.fromRows(column, openPage.build()));
-                bufferedBytes += pages.getLast().getRetainedBytes();
+                addPages(openPage.build());
                 openPage = null;
+            }
+        }
+
+        /** Halves a page of very long values, since readers limit the size of a page. */
+        private void addPages(FlatVector rows) {
+            PageContent page = PageContent.fromRows(column, rows);
+            long sizeBytes = page.estimateSizeBytes();
+            if (sizeBytes > 4 * MAX_PAGE_BYTES && rows.size() > 1) {
+                int half = rows.size() / 2;
+                addPages(rows.gatherRows(RowRanges.getSequence(half), half));
+                addPages(rows.gatherRows(IntStream.range(half, rows.size()).toArray(), rows.size() - half));
+            } else if (sizeBytes > MAX_VALUE_BYTES) {
+                throw new NyalaException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "a value of column \"" + column.path().getFirst().getName() + "\" exceeds 128 MiB");
+            } else {
+                pages.add(page);
+                bufferedBytes += sizeBytes;
             }
         }
     }

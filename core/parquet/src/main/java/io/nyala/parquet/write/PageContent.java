@@ -56,8 +56,15 @@ record PageContent(
         return new PageContent(rowCount, rowCount, null, levels, values);
     }
 
-    long getRetainedBytes() {
-        return values.getRetainedBytes() + (definitionLevels == null ? 0 : 8L * entryCount);
+    /** Returns about the size in memory, which is at least the encoded size. */
+    long estimateSizeBytes() {
+        long byteCount = 9L * entryCount;
+        if (values instanceof BytesVector bytes) {
+            for (int index = 0; index < bytes.size(); index++) {
+                byteCount += bytes.lengths()[index];
+            }
+        }
+        return byteCount;
     }
 
     private static PageContent fromLists(StoredColumn column, ObjectVector rows) {

@@ -76,6 +76,10 @@ final class ColumnSource {
         }
     }
 
+    int getMaxBatchRowCount(RowGroup rowGroup) {
+        return constant == null ? getReader().getMaxBatchRowCount(rowGroup) : Integer.MAX_VALUE;
+    }
+
     Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
         return constant == null
                 ? getReader().readRows(firstRow, selectedRows, selectedCount)

@@ -75,6 +75,7 @@ final class RowGroupScanner {
     private @Nullable ParquetInput input;
     private int nextRow;
     private int endRow;
+    private int maxStepRowCount;
     private boolean isSelective;
     private long examinedRowCount;
     private long prunedRowCount;
@@ -128,6 +129,7 @@ final class RowGroupScanner {
         startRows(rowGroup.rowCount());
         for (ColumnSource column : columns) {
             column.openRowGroup(source, rowGroup);
+            maxStepRowCount = Math.min(maxStepRowCount, column.getMaxBatchRowCount(rowGroup));
         }
         if (rowGroup.rowCount() >= MIN_PAGE_INDEX_ROW_COUNT) {
             activeSteps.forEach(step -> prunePages(step.predicate, source, rowGroup));
@@ -143,7 +145,7 @@ final class RowGroupScanner {
     @Nullable
     Batch readBatch() {
         int firstRow = nextRow;
-        int stepRowCount = isSelective ? WIDE_STEP_ROW_COUNT : Batch.TARGET_ROW_COUNT;
+        int stepRowCount = isSelective ? maxStepRowCount : Math.min(maxStepRowCount, Batch.TARGET_ROW_COUNT);
         int rowCount = Math.min(
                 stepRowCount - firstRow % stepRowCount, Math.min(endRow, skippedRows.getNextStart()) - firstRow);
         nextRow += rowCount;
@@ -192,6 +194,7 @@ final class RowGroupScanner {
     private void startRows(int rowCount) {
         nextRow = 0;
         endRow = rowCount;
+        maxStepRowCount = WIDE_STEP_ROW_COUNT;
         skippedRows.clearRanges();
         for (int stepIndex = 0; stepIndex < activeSteps.size(); stepIndex++) {
             for (int columnIndex : activeSteps.get(stepIndex).predicate.columnIndexes()) {

@@ -1,0 +1,40 @@
+# The Parquet writer and its encodings
+
+**Problem.** Scans are the engine's main cost, and the writer decides what they decode. The first writer drove
+parquet-java column by column (commit 06c38e3), with Snappy on every chunk. A profile of TPC-H had 47% of all worker CPU in
+Snappy, mostly on pages of plain 64-bit integers.
+
+**Method.** 520,192 rows of TPC-H `lineitem` (16 columns) on one thread; the least thread CPU time of 5 to 300 runs. The
+machine was shared and heavily loaded, and repeated runs differed by up to 30%. Reads include `pread` and block checksums.
+
+| | parquet-java 1.18 | Own encoder | DuckDB 1.5.1 |
+|---|---|---|---|
+| Write, ns per row | 794 | 395-421 | 681 |
+| Size, bytes per row | 35.3 | 28.8 | 34.7 |
+| A 1,000-row file, warm | 1,645 µs | 544 µs | |
+| The first such file in a new JVM | 541 ms | 153 ms | |
+| Read the 15 columns other than the comment, ns per row | 34.7 | 15.9 | |
+| The same for a random 2% of the rows | 24.1 | 6.6 | |
+| Open a cached 1,000-row file and read 4 columns | 33 µs | 16 µs | |
+
+What each rule gained, in ns per value read:
+
+| Rule | Column | Before | After |
+|---|---|---|---|
+| Integers without a dictionary are `DELTA_BINARY_PACKED`, uncompressed | `l_extendedprice`, `l_partkey` | 9.7, 7.6 | 2.0, 1.5 |
+| A dictionary of numbers has at most 4,096 entries; beyond that, deltas | `l_orderkey`, `l_suppkey` | 3.7, 2.3 | 1.2, 1.4 |
+| A repeated run needs 64 values, not 8, and bit-packed ids are not compressed | `l_linestatus`, `l_linenumber` | 1.7, 1.9 | 0.8, 0.8 |
+| None applies: unique text is still plain and Snappy | `l_comment` | 41 | 35 |
+
+DuckDB reads the new files faster too: 5.0 against 12.5 ns per row for a maximum over `l_extendedprice`.
+
+**Decision.** Our own page encoder, over the Thrift structures of parquet-format. It makes each choice after it has seen the
+whole chunk, which parquet-java's streaming writer cannot, and it removes the compile-time dependency on Hadoop. The cold
+cost matters as much as the warm one, because each of 250 workers writes only now and then. The price is about 700 lines,
+and the risk of files that others cannot read: tests have DuckDB read every type and every bit width, and pyarrow 25 read the
+`lineitem` file with page CRC verification on.
+
+**Not tried.** `LZ4_RAW` or Zstandard for text. Snappy stays because every reader supports it.
+
+**A wrong guess.** Gathering the table's statistics cost 292-416 ns per row, nearly as much as encoding. A cache of recent
+values in front of the HyperLogLog sketch should have removed most of that, and left 239-253.
