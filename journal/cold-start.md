@@ -51,3 +51,8 @@ workers share one machine, uses one.
 
 An idle worker woke 10 times a second on its control loop and 5 times in JVM service threads. The silence timer now ticks
 twice a second instead of four times, and `bin/jvm.options` lengthens the two JVM intervals.
+
+## Starting 250 workers at once
+
+It took 58 s at a load average above 100. The workers waited for the catalog replicas, which lost leadership three times in that run, and
+each worker's warm-up competed with 249 others within its 5 s timeout. Starting the workers in waves should fix both; it was not tried.

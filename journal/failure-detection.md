@@ -37,3 +37,6 @@ paused, so that no heartbeat is waiting. It is the third line of defence, behind
 
 At 1,000 simulated workers whose loads all change every second, a worker sends 48 B/s and receives 1,030 B/s, frame headers
 included. With constant loads it receives only the answers to its pings.
+
+With 250 real workers on one busy machine (docs/operations.md), the observer that was polled first saw a killed worker as dead
+after 0.3 s, a frozen one after 4.0 s, and 50 frozen ones after 4.5 s. Only the 102 injected deaths were published.

@@ -35,3 +35,14 @@ control connections at start, 32 every 100 ms.
 
 Data connections are opened on demand. Opening them ahead would double the 62,000 connections of 250 workers to save one
 handshake, about two round trips, per pair; this was estimated, not measured.
+
+## Checked against Netty 4.2.21's transport sources
+
+| Use | Finding |
+|---|---|
+| Moving an accepted channel to another loop | `deregister` is deferred until the current read has returned, and `register` clears the handlers' cached executors and resumes reading without a second `channelActive` |
+| Replacing the handshake's handlers | `replace` adds the new handler before it removes the old one, and runs at once on the channel's loop |
+| Silence ticks after a stall | The loop runs I/O before each batch of tasks, so waiting bytes are read between ticks |
+
+The sources of the frame decoder and of the buffers could not be obtained, so their use rests on tests alone. The review also
+added `SO_KEEPALIVE`: an unwatched connection to a machine that had lost power would have stayed open for good.

@@ -7,6 +7,7 @@ import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeProcess;
 import io.nyala.cli.cluster.NodeSpec;
 import io.nyala.cli.cluster.PortReservation;
+import io.nyala.common.FileTrees;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Setting;
 import java.io.IOException;
@@ -211,7 +212,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Deletes the data directory of a stopped node. */
     public void wipeDisk(String name) {
-        runUnchecked(() -> runCommand("rm", "-rf", getDataDirectory(name).toString()));
+        runUnchecked(() -> FileTrees.deleteTree(getDataDirectory(name)));
     }
 
     /** Returns a copy, inside the cluster's directory, of the data directory of a stopped or frozen node. */

@@ -61,11 +61,6 @@ public final class MembershipCluster {
         return client;
     }
 
-    /** Starts or restarts a process that only observes membership, such as a catalog replica. */
-    public MembershipClient startObserver(String name) {
-        return startClient(name, MembershipConfig.forObserver(SimulatedNetwork.getAddress(HEALTH)));
-    }
-
     public List<Member> readDisk(String name) {
         return storedViews.getOrDefault(name, List.of());
     }

@@ -171,7 +171,7 @@ final class SimulatedConnection implements Connection {
             return;
         }
         process.sentBytes += RpcTransport.FRAME_HEADER_BYTES + payloadBytes;
-        process.sentMessageCount++;
+
         if (peer == null) {
             queuedFrames.add(frame);
         } else {

@@ -31,7 +31,7 @@ public final class SimulatedTransport implements RpcTransport, Scheduler {
     final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     final Set<SimulatedConnection> watchedConnections = new LinkedHashSet<>();
     long sentBytes;
-    long sentMessageCount;
+
     private final Simulator simulator;
     private final Queue<Runnable> deferredTimers = new ArrayDeque<>();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
@@ -82,10 +82,6 @@ public final class SimulatedTransport implements RpcTransport, Scheduler {
     /** Includes frame headers and pings, but not TCP and IP headers. */
     public long getSentBytes() {
         return sentBytes;
-    }
-
-    public long getSentMessageCount() {
-        return sentMessageCount;
     }
 
     @Override
