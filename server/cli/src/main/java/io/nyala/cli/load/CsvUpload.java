@@ -92,7 +92,7 @@ final class CsvUpload {
                     "COPY " + table.getSqlName() + " (" + columnList + ") FROM STDIN",
                     output -> writeRows(records, output));
         } catch (PSQLException e) {
-            throw translateError(e);
+            throw translateError(CopyStream.unwrapServerError(e));
         }
     }
 
@@ -141,16 +141,13 @@ final class CsvUpload {
                                 .replace("\r", "\\r"));
     }
 
-    private NyalaException translateError(PSQLException error) throws PSQLException {
-        String message = error.getServerErrorMessage() == null
-                ? null
-                : error.getServerErrorMessage().getMessage();
-        Matcher position = SERVER_LINE.matcher(String.valueOf(message));
+    private NyalaException translateError(NyalaException error) {
+        Matcher position = SERVER_LINE.matcher(error.getMessage());
         Map.Entry<Long, Long> offset = position.find() ? lineOffsets.floorEntry(Long.valueOf(position.group(1))) : null;
         if (offset == null) {
-            throw error;
+            return error;
         }
-        SqlState state = SqlState.fromCode(String.valueOf(error.getSQLState()));
+        SqlState state = error.getSqlState();
         return new NyalaException(
                         state,
                         position.replaceFirst("line " + (Long.parseLong(position.group(1)) + offset.getValue())),
@@ -158,6 +155,6 @@ final class CsvUpload {
                 .withHint(
                         state == SqlState.INVALID_TEXT_REPRESENTATION
                                 ? "--decimal-comma reads numbers such as 1,5, and --null names a marker of missing values."
-                                : null);
+                                : error.getHint());
     }
 }

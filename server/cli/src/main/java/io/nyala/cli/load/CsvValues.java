@@ -10,17 +10,24 @@ import org.jspecify.annotations.Nullable;
 final class CsvValues {
     private static final Pattern COMMA_NUMBER =
             Pattern.compile("[-+]?(\\d+|\\d{1,3}([. \u00A0\u202F]\\d{3})+)(,\\d+)?([eE][-+]?\\d+)?");
+
+    /** A single comma without a point, as in 1,234, could be a decimal comma. */
+    private static final Pattern GROUPED_NUMBER = Pattern.compile("[-+]?\\d{1,3}((,\\d{3})+\\.\\d+|(,\\d{3}){2,})");
+
     private static final Pattern YEAR_LAST_DATE =
             Pattern.compile("(\\d{1,2})([/.-])(\\d{1,2})\\2(\\d{4}|\\d{1,2})(\\D.*)?");
 
     /** The kinds of column whose values have regional notations. */
     enum Notation {
+        INTEGER,
         NUMBER,
         DATE,
         OTHER;
 
         static Notation ofType(String typeName) {
-            if (typeName.matches("smallint|integer|bigint|real|double precision|numeric[^\\[]*")) {
+            if (typeName.matches("smallint|integer|bigint")) {
+                return INTEGER;
+            } else if (typeName.matches("real|double precision|numeric[^\\[]*")) {
                 return NUMBER;
             }
             return typeName.matches("date|timestamp[^\\[]*") ? DATE : OTHER;
@@ -44,7 +51,8 @@ final class CsvValues {
                     .withHint("Name the file's encoding, such as --encoding windows-1252.");
         }
         return switch (notation) {
-            case NUMBER -> options.hasDecimalComma ? normalizeNumber(field) : field;
+            case INTEGER -> removeZeroFraction(normalizeNumber(field));
+            case NUMBER -> normalizeNumber(field);
             case DATE -> normalizeDate(field);
             case OTHER -> field;
         };
@@ -61,8 +69,15 @@ final class CsvValues {
                 && YEAR_LAST_DATE.matcher(field).matches();
     }
 
-    private static String normalizeNumber(String field) {
-        if (isCommaNumber(field)) {
+    /** pandas writes an integer column that has a missing value as floats. */
+    private static String removeZeroFraction(String number) {
+        return number.endsWith(".0") ? number.substring(0, number.length() - 2) : number;
+    }
+
+    private String normalizeNumber(String field) {
+        if (!options.hasDecimalComma) {
+            return field.indexOf(',') >= 0 && GROUPED_NUMBER.matcher(field).matches() ? field.replace(",", "") : field;
+        } else if (isCommaNumber(field)) {
             return field.replaceAll("[. \u00A0\u202F]", "").replace(',', '.');
         } else if (field.contains(".")) {
             throw new NyalaException(

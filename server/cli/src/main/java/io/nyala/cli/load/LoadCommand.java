@@ -19,10 +19,15 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -76,12 +81,19 @@ public final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
+        try {
+            loadFiles();
+            return 0;
+        } catch (PSQLException e) {
+            throw CopyStream.unwrapServerError(e);
+        }
+    }
+
+    private void loadFiles() throws IOException, SQLException {
         long startNanos = System.nanoTime();
         PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
         PrintWriter notes = spec.commandLine().getErr();
-        String sqlName = tableName.matches(IDENTIFIER + "(\\." + IDENTIFIER + ")?")
-                ? tableName
-                : SqlQuoting.quoteIdentifier(tableName);
+        String sqlName = quoteTableName(tableName);
         List<InputFile> files = InputFile.listFiles(root);
         try (Connection connection = connectionOptions.openConnection("nyala load");
                 Statement statement = connection.createStatement()) {
@@ -95,7 +107,7 @@ public final class LoadCommand implements Callable<Integer> {
             statement.execute("COMMIT");
             if (!label.isEmpty() && statement.getWarnings() != null) {
                 output.println("Nothing loaded: " + statement.getWarnings().getMessage());
-                return 0;
+                return;
             } else if (definition != null) {
                 output.println(definition);
             }
@@ -107,7 +119,19 @@ public final class LoadCommand implements Callable<Integer> {
                     sqlName,
                     (System.nanoTime() - startNanos) / 1e9);
         }
-        return 0;
+    }
+
+    /** Reads name as SQL would, except that it may be a keyword. Text that is no SQL name is taken literally. */
+    private static String quoteTableName(String name) {
+        if (!name.matches(IDENTIFIER + "(\\." + IDENTIFIER + ")?")) {
+            return SqlQuoting.quoteIdentifier(name);
+        }
+        return Pattern.compile(IDENTIFIER)
+                .matcher(name)
+                .results()
+                .map(MatchResult::group)
+                .map(part -> part.startsWith("\"") ? part : SqlQuoting.quoteIdentifier(part.toLowerCase(Locale.ROOT)))
+                .collect(Collectors.joining("."));
     }
 
     private static boolean hasTable(Statement statement, String sqlName) throws SQLException {

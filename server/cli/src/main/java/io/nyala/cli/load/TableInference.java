@@ -93,7 +93,11 @@ final class TableInference {
                 try {
                     column = ColumnMatcher.requireSupported(schema.columns().get(index));
                 } catch (NyalaException e) {
-                    throw e.withHint("Add --exclude-column " + name + " to load the rest of the file.");
+                    String nestedNames = schema.columns().stream()
+                            .filter(FileColumn.Unsupported.class::isInstance)
+                            .map(FileColumn::name)
+                            .collect(Collectors.joining(","));
+                    throw e.withHint("Add --exclude-column " + nestedNames + " to load the rest of the file.");
                 }
                 columnNames.add(name);
                 if (column.isList() || column.scalar().format() != ValueFormat.ALWAYS_NULL) {

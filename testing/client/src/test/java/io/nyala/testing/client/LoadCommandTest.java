@@ -128,6 +128,15 @@ class LoadCommandTest extends ClientTestBase {
     }
 
     @Test
+    void readsNumbersAsPandasAndSpreadsheetsWriteThem() throws Exception {
+        execute(CREATE_TABLE);
+        assertLoadFails(writeCsv("id,weight\n1,\"1,234\"\n", UTF_8), "--decimal-comma");
+        assertThat(runLoad(writeCsv("id,weight\n1.0,\"1,234.5\"\n", UTF_8)).exitStatus())
+                .isZero();
+        assertThat(query("SELECT id, weight FROM t")).containsExactly("1|1234.50");
+    }
+
+    @Test
     void namesTheLineAndColumnOfACsvError() throws Exception {
         execute(CREATE_TABLE);
         String start = "id,full_name\n\n1,\"two\nlines\"\n";
