@@ -18,9 +18,9 @@ final class ChangeMeasurements {
     private static final String METADATA_BYTES = "nyala_topic_received_bytes_total{topic=\"metadata\"}";
     private static final String STATE_COPY_MESSAGE = "with a copy of version";
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
-    private static final int SAMPLE_COUNT = 200;
+    private static final int SAMPLE_COUNT = 100;
     private static final int BACKLOG_CHANGE_COUNT = 10_000;
-    private static final int BACKLOG_ROUND_COUNT = 40;
+    private static final int BACKLOG_ROUND_COUNT = 20;
     private static final int BACKLOG_SESSION_COUNT = 10;
 
     private final MeasuredCluster cluster;
@@ -86,7 +86,7 @@ final class ChangeMeasurements {
     void measureVisibility() throws Exception {
         List<Double> delays = new ArrayList<>();
         try (Connection connection = openUnsynchronizedConnection(writer)) {
-            for (int index = 0; index < SAMPLE_COUNT / 2; index++) {
+            for (int index = 0; index < SAMPLE_COUNT; index++) {
                 delays.add(measureDelay(connection, cluster.workers, index));
             }
         }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** The disk, memory, threads and processor time of idle workers. It reads /proc, so it needs Linux. */
 final class FootprintMeasurements {
-    private static final Duration IDLE_DURATION = Duration.ofSeconds(30);
+    private static final Duration IDLE_DURATION = Duration.ofSeconds(10);
     private static final int HEAP_SAMPLE_COUNT = 3;
 
     private final MeasuredCluster cluster;

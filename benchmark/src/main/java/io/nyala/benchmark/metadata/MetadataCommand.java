@@ -3,13 +3,17 @@ package io.nyala.benchmark.metadata;
 import io.nyala.benchmark.BenchmarkCluster;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.FreightLoader;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import picocli.CommandLine.Command;
@@ -72,9 +76,11 @@ public final class MetadataCommand implements Callable<Integer> {
     private List<String> clusterArguments = new ArrayList<>();
 
     private final Figures figures = new Figures();
+private boolean hasFailed;
 
     @Override
     public Integer call() throws Exception {
+System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "warn");
         try {
             if (steps.stream().anyMatch(step -> step != Step.GROWTH)) {
                 measureCluster();
@@ -87,7 +93,7 @@ public final class MetadataCommand implements Callable<Integer> {
         } finally {
             figures.printAll();
         }
-        return 0;
+        return hasFailed ? 1 : 0;
     }
 
     private void measureCluster() throws Exception {
@@ -112,7 +118,11 @@ public final class MetadataCommand implements Callable<Integer> {
             }
             MeasuredCluster cluster = new MeasuredCluster(launched, directory.resolve("cluster"));
             for (Step step : steps) {
-                runStep(step, cluster, data);
+                try { runStep(step, cluster, data); } catch (SQLException | ExecutionException | TimeoutException | IOException e) {
+figures.addFigure("Step " + step + " FAILED", e.toString());
+hasFailed = true;
+cluster.startAllNodes();
+}
             }
         }
     }

@@ -5,6 +5,9 @@ import io.nyala.benchmark.freight.data.FileGenerator;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.data.TableSpec;
 import io.nyala.common.FileTrees;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,6 +15,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -39,30 +43,29 @@ public final class FreightLoader {
                 .toList();
     }
 
-    /** Loads a cluster whose workers are all on this machine. */
+    /** Loads a cluster whose workers are all on this machine. Without copyDirectory, it resumes an interrupted load. */
     public static void generateAndImport(
             FreightData data,
             List<String> urls,
             List<Path> importDirectories,
             Path stagingDirectory,
-            @Nullable Path copyDirectory)
-            throws InterruptedException, ExecutionException {
+            @Nullable Path copyDirectory) throws InterruptedException, ExecutionException, SQLException {
+Set<String> loadedNames = copyDirectory == null ? listLoadedTables(urls.getFirst()) : Set.of();
+FileTrees.deleteTree(stagingDirectory);
         Map<Integer, Path> directories = IntStream.range(0, urls.size())
                 .boxed()
                 .collect(Collectors.toMap(index -> index, importDirectories::get));
         FileGenerator generator = new FileGenerator(urls.size(), directories, stagingDirectory, copyDirectory);
-        for (List<TableSpec> tables : listTables(data).stream()
-                .gather(java.util.stream.Gatherers.windowFixed(TABLES_PER_GROUP))
+        for (List<TableSpec> tables : listTables(data).stream().filter(table -> !loadedNames.contains(table.name())).gather(java.util.stream.Gatherers.windowFixed(TABLES_PER_GROUP))
                 .toList()) {
             long startNanos = System.nanoTime();
-            generator.generateTables(tables);
+            deleteImportTrees(importDirectories, tables);
+generator.generateTables(tables);
             System.out.printf(
                     "Generated %d tables up to %s in %.1f s%n",
                     tables.size(), tables.getLast().name(), (double) (System.nanoTime() - startNanos) / 1e9);
             importTables(tables, urls);
-            importDirectories.parallelStream()
-                    .forEach(directory ->
-                            tables.forEach(table -> FileTrees.deleteTree(directory.resolve(table.name()))));
+            deleteImportTrees(importDirectories, tables);
         }
         FileTrees.deleteTree(stagingDirectory);
     }
@@ -110,4 +113,16 @@ public final class FreightLoader {
             }
         }
     }
+
+    /** A table is created and imported in one commit, so one that exists is complete. */
+private static Set<String> listLoadedTables(String url) throws SQLException {
+try (Connection connection = BenchmarkCluster.openConnection(url); Statement statement = connection.createStatement()) {
+return Set.copyOf(AnswerChecker.readRows(statement.executeQuery("SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'")));
+}
+}
+
+private static void deleteImportTrees(List<Path> importDirectories, List<TableSpec> tables) {
+importDirectories.parallelStream().forEach(directory -> tables.forEach(table -> FileTrees.deleteTree(directory.resolve(table.name()))));
+}
+
 }
