@@ -41,11 +41,11 @@ import java.util.stream.IntStream;
  * over loopback, and the manifests name files that do not exist, since nothing reads them.
  */
 final class GrowthMeasurement {
-    private static final int PARTITIONS_PER_TABLE = 158;
+    private static final int TABLE_COUNT = 12_000;
     private static final int PARTITIONS_PER_BULK_COMMIT = 100_000;
     private static final int REPLICA_SET_COUNT = 1000;
-    private static final int LOADER_COUNT = 8;
-    private static final int SAMPLE_COUNT = 1000;
+    private static final int LOADER_COUNT = 32;
+    private static final int SAMPLE_COUNT = 500;
     private static final List<Column> COLUMNS = IntStream.rangeClosed(1, 16)
             .mapToObj(id -> new Column(id, "column_" + id, id == 1 ? DataType.DATE : DataType.INTEGER, false))
             .toList();
@@ -57,7 +57,7 @@ final class GrowthMeasurement {
     private final String prefix;
     private int catalogPort;
 
-    /** The largest table has a twentieth of the partitions, and the number of tables grows with the rest. */
+    /** The largest table has a twentieth of the partitions, and the others share the rest equally. */
     GrowthMeasurement(Path directory, int partitionCount, Figures figures) {
         this.directory = directory;
         this.partitionCount = partitionCount;
@@ -65,7 +65,9 @@ final class GrowthMeasurement {
         this.prefix = "%,d partitions: ".formatted(partitionCount);
     }
 
-    void measureGrowth() throws Exception {
+    void measureGrowth() throws Exception { measureLoad(); measureRestarts(); }
+
+private void measureLoad() throws Exception {
         CatalogServer.bootstrapStorage(directory.resolve("catalog"), "admin", "none");
         try (NettyTransport catalogTransport = startCatalogTransport();
                 CatalogServer _ = startCatalog(catalogTransport);
@@ -78,13 +80,14 @@ final class GrowthMeasurement {
                     "%.1f s".formatted(Figures.getElapsedMillis(startNanos) / 1000));
             measureChanges(worker, largestTableId);
         }
-        long baseHeapBytes = measureLiveHeap();
-        long startNanos = System.nanoTime();
+        }
+
+private void measureRestarts() throws Exception {
+long baseHeapBytes = measureLiveHeap(); long startNanos = System.nanoTime();
         try (NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("worker"));
                 WorkerMetadataService worker = startWorker(transport)) {
             reportRestart("worker", startNanos, baseHeapBytes);
-            startNanos = System.nanoTime();
-            baseHeapBytes = measureLiveHeap();
+            baseHeapBytes = measureLiveHeap(); startNanos = System.nanoTime();
             try (NettyTransport catalogTransport = startCatalogTransport();
                     CatalogServer _ = startCatalog(catalogTransport)) {
                 MeasuredCluster.waitUntil(worker::isCatalogReachable);
@@ -111,9 +114,9 @@ final class GrowthMeasurement {
         }
         try (ExecutorService executor = Executors.newFixedThreadPool(LOADER_COUNT)) {
             for (Future<CommitResult> load :
-                    executor.invokeAll(IntStream.range(0, (partitionCount - largestCount) / PARTITIONS_PER_TABLE)
+                    executor.invokeAll(IntStream.range(1, TABLE_COUNT)
                             .<Callable<CommitResult>>mapToObj(index -> () -> addPartitions(
-                                    worker, createTable(worker, "table_" + index), 0, PARTITIONS_PER_TABLE))
+                                    worker, createTable(worker, "table_" + index), 0, Math.ceilDiv(partitionCount - largestCount, TABLE_COUNT - 1)))
                             .toList())) {
                 load.get();
             }
@@ -184,13 +187,13 @@ final class GrowthMeasurement {
                 transport,
                 MembershipConfig.forWorker(transport.getLocalAddress(), "rack"),
                 new FileViewStore(directory.resolve("membership")));
-        return WorkerMetadataService.start(
+        WorkerMetadataService worker = WorkerMetadataService.start(
                 new MetadataConfig(
                         directory.resolve("worker"),
                         List.of(new NodeAddress(transport.getLocalAddress().host(), catalogPort))),
-                transport,
-                membership);
-    }
+                transport, membership);
+worker.setDeletionListener(_ -> {});
+return worker; }
 
     private static long measureLiveHeap() {
         ManagementFactory.getMemoryMXBean().gc();

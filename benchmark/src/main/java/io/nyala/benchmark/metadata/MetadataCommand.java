@@ -3,6 +3,7 @@ package io.nyala.benchmark.metadata;
 import io.nyala.benchmark.BenchmarkCluster;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.FreightLoader;
+import io.nyala.common.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -88,7 +88,7 @@ System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "warn");
             for (int partitionCount : steps.contains(Step.GROWTH) ? growthPartitionCounts : List.<Integer>of()) {
                 Path growthDirectory = Files.createTempDirectory(Files.createDirectories(directory), "growth-");
                 new GrowthMeasurement(growthDirectory, partitionCount, figures).measureGrowth();
-                FileUtils.deleteFully(growthDirectory);
+                FileTrees.deleteTree(growthDirectory);
             }
         } finally {
             figures.printAll();

@@ -9,13 +9,9 @@ import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
 import io.nyala.metadata.manifest.FileSelector;
-import io.nyala.metadata.manifest.PackedManifest;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the successor of a state, deterministically and without I/O. The catalog gives it a commit's changes and
@@ -29,8 +25,7 @@ public final class MetadataEditor {
     private final MetadataState state;
     private final List<Change> operations = new ArrayList<>();
     private final List<FileDeletion> deletions = new ArrayList<>();
-    private final List<Blob> addedManifests = new ArrayList<>();
-    private @Nullable LongSet addedFileIds;
+    private final AddedFileIds addedFileIds = new AddedFileIds();
 
     /** A new version, the delta that leads to it, and the deletion records in that delta. */
     public record Result(MetadataState state, Delta delta, List<FileDeletion> deletions) {}
@@ -131,7 +126,7 @@ public final class MetadataEditor {
         switch (operation) {
             case Operation.AppendManifests append -> {
                 files.appendManifests(append);
-                addedManifests.addAll(append.manifests());
+                addedFileIds.addManifests(append.manifests());
             }
             case Operation.RegisterReplicaSet register -> files.registerReplicaSet(register.workerNames());
             case Operation.RegisterColumnMapping register -> files.registerColumnMapping(register);
@@ -161,21 +156,7 @@ public final class MetadataEditor {
                     SqlState.SERIALIZATION_FAILURE, "write " + writeId + " has been aborted, and its files deleted");
         }
         state.openWrites = state.openWrites.minus(writeId);
-        deletions.add(new FileDeletion.ClosedWrite(writeId, this::isFileAdded));
-    }
-
-    /** Collects the ids on first use, since most workers hold no file of a given write. */
-    private synchronized boolean isFileAdded(long fileId) {
-        if (addedFileIds == null) {
-            addedFileIds = new LongOpenHashSet();
-            for (Blob blob : addedManifests) {
-                PackedManifest manifest = new PackedManifest(blob);
-                for (int index = 0; index < manifest.getFileCount(); index++) {
-                    addedFileIds.add(manifest.getFileId(index));
-                }
-            }
-        }
-        return addedFileIds.contains(fileId);
+        deletions.add(new FileDeletion.ClosedWrite(writeId, addedFileIds));
     }
 
     private void setWitnesses(List<String> workerNames) {

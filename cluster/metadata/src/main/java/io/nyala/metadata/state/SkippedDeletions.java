@@ -2,18 +2,14 @@ package io.nyala.metadata.state;
 
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.Manifest;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
 import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.metadata.manifest.PackedManifest;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reconstructs the deletion records that a worker skips when it jumps from one state to a much later one. */
@@ -30,22 +26,14 @@ public final class SkippedDeletions {
         }
         Map<BlobId, Blob> oldManifests = indexManifests(oldState);
         Map<BlobId, Blob> newManifests = indexManifests(newState);
-        LongSet keptFileIds = new LongOpenHashSet();
-        if (!oldManifests.isEmpty() || !oldState.openWrites.isEmpty()) {
-            newManifests.forEach((blobId, blob) -> {
-                if (!oldManifests.containsKey(blobId)) {
-                    Manifest manifest = new PackedManifest(blob);
-                    IntStream.range(0, manifest.getFileCount())
-                            .forEach(index -> keptFileIds.add(manifest.getFileId(index)));
-                }
-            });
-        }
+        AddedFileIds keptFileIds = new AddedFileIds();
+keptFileIds.addManifests(newManifests.values().stream().filter(blob -> !oldManifests.containsKey(blob.getId())).toList());
         List<FileDeletion> deletions = new ArrayList<>();
         oldManifests.forEach((blobId, blob) -> {
             if (!newManifests.containsKey(blobId)) {
                 List<DataFile> purgedFiles = new PackedManifest(blob)
                         .getFiles().stream()
-                                .filter(file -> !keptFileIds.contains(file.fileId()))
+                                .filter(file -> !keptFileIds.test(file.fileId()))
                                 .toList();
                 ManifestWriter.writeManifests(purgedFiles)
                         .forEach(purged ->
@@ -54,7 +42,7 @@ public final class SkippedDeletions {
         });
         oldState.openWrites.keySet().stream()
                 .filter(newState::isWriteClosed)
-                .forEach(writeId -> deletions.add(new FileDeletion.ClosedWrite(writeId, keptFileIds::contains)));
+                .forEach(writeId -> deletions.add(new FileDeletion.ClosedWrite(writeId, keptFileIds)));
         return deletions;
     }
 

@@ -1,0 +1,38 @@
+package io.nyala.metadata.state;
+
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.manifest.PackedManifest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that one or more commits add. A deletion record may be held for long, so this keeps no state reachable. The ids are
+ * collected on first use, since most workers hold no file of a given write.
+ */
+final class AddedFileIds implements LongPredicate {
+    private final List<Blob> manifests = new ArrayList<>();
+    private @Nullable LongSet fileIds;
+
+    synchronized void addManifests(List<Blob> addedManifests) {
+        manifests.addAll(addedManifests);
+    }
+
+    @Override
+    public synchronized boolean test(long fileId) {
+        if (fileIds == null) {
+            fileIds = new LongOpenHashSet();
+            for (Blob blob : manifests) {
+                Manifest manifest = new PackedManifest(blob);
+                for (int index = 0; index < manifest.getFileCount(); index++) {
+                    fileIds.add(manifest.getFileId(index));
+                }
+            }
+        }
+        return fileIds.contains(fileId);
+    }
+}
