@@ -23,15 +23,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator's side of one whole attempt. It succeeds when the root fragment ends, since a stream ends only if its
  * sender succeeded. Until then it watches every node that has not completed.
  */
 final class Attempt {
-    private static final Logger DISPATCH_LOGGER = LoggerFactory.getLogger("io.nyala.dispatch");
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
 
     /** @param reporter the node that observed the failure */
@@ -186,6 +183,7 @@ final class Attempt {
     private void sendStart(int nodeIndex, StartEncoder encoder, String queryId) {
         Node node = nodes.get(nodeIndex);
         var payload = encoder.encodeStart(nodeIndex);
+        long decisionNanos = System.nanoTime();
         // The view is read again after encoding, at the moment of sending.
         if (runner.membership.getView().isDead(node.worker.name(), node.worker.incarnation())) {
             payload.release();
@@ -200,13 +198,7 @@ final class Attempt {
             node.registrations.add(connection.addCloseListener(cause -> failNode(node, cause)));
         }
         connection.send(MessageTypes.START, payload);
-        if (DISPATCH_LOGGER.isDebugEnabled()) {
-            DISPATCH_LOGGER.debug(
-                    "Query {} sent fragments to {} incarnation {}",
-                    queryId,
-                    node.worker.name(),
-                    node.worker.incarnation());
-        }
+        runner.dispatchLog.recordStart(queryId, node.worker, decisionNanos);
     }
 
     private void failNode(Node node, NyalaException cause) {

@@ -32,6 +32,7 @@ public final class QueryRunner {
     final FragmentHost host;
     final SpoolDirectory spools;
     final AdmissionController admission;
+    final DispatchLog dispatchLog = new DispatchLog();
     final HedgeBudget hedgeBudget = new HedgeBudget();
     final PeerLatencies latencies = new PeerLatencies(MonotonicClock.SYSTEM);
     final int processorCount = Runtime.getRuntime().availableProcessors();
@@ -57,6 +58,7 @@ public final class QueryRunner {
                 new AdmissionController(processorCount, () -> LoadMeter.isClusterSaturated(membership.getView()));
         transport.registerHandler(
                 MessageTypes.REPORT, message -> receiveReport(message.parsePayload(NodeReport.parser())));
+        membership.addListener(dispatchLog::recordDeaths);
         membership.addListener(view -> attempts.values().forEach(attempt -> attempt.checkMembership(view)));
         membership.setLoadSupplier(host::readLoad);
     }

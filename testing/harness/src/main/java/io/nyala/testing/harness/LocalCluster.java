@@ -70,11 +70,22 @@ public final class LocalCluster implements AutoCloseable {
     /** The settings are daemon settings by key, for every node. */
     public static LocalCluster start(
             Path root, int workerCount, int catalogReplicaCount, long heapBytes, Map<String, String> settings) {
+        PortReservation ports = PortReservation.reservePorts(workerCount + 1 + catalogReplicaCount);
+        return start(root, ports, workerCount, catalogReplicaCount, heapBytes, settings);
+    }
+
+    /** For callers whose settings depend on the ports. Closing the cluster releases them. */
+    public static LocalCluster start(
+            Path root,
+            PortReservation ports,
+            int workerCount,
+            int catalogReplicaCount,
+            long heapBytes,
+            Map<String, String> settings) {
         Map<String, String> allSettings = new TreeMap<>(settings);
         allSettings.put(
                 Setting.PARENT_PID.key(), Long.toString(ProcessHandle.current().pid()));
         allSettings.putIfAbsent(Setting.WARM_UP_ROUNDS.key(), "0");
-        PortReservation ports = PortReservation.reservePorts(workerCount + 1 + catalogReplicaCount);
         return new LocalCluster(
                 root,
                 ports,

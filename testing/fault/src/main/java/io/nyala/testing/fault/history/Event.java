@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 })
 sealed interface Event {
     /** @param hasFaultRecords false if faults came from outside, which rules out the checks of time and availability */
-    record Header(int formatVersion, long seed, boolean hasFaultRecords) implements Event {
+    record Header(
+            int formatVersion,
+            long seed,
+            boolean hasFaultRecords,
+            @Nullable String startTime) implements Event {
         static final int FORMAT_VERSION = 1;
     }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +22,20 @@ public final class HistoryCommand {
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new HistoryCommand()).execute(arguments));
+    }
+
+    @Command(name = "local", description = "Starts a cluster, and runs the clients under a seeded fault schedule.")
+    int runLocal(
+            @Option(names = "--seconds", required = true) int seconds,
+            @Option(names = "--seed", required = true) long seed,
+            @Option(names = "--dir", required = true, description = "A new directory.") Path directory,
+            @Option(names = "--base-port", defaultValue = "14000", description = "The first of 27 ports.") int basePort,
+            @Option(names = "--faults", split = ",", description = "Default: ${COMPLETION-CANDIDATES}.") @Nullable
+                    List<FaultKind> kinds)
+            throws IOException, SQLException, InterruptedException {
+        List<FaultKind> selectedKinds = kinds == null ? List.of(FaultKind.values()) : kinds;
+        return checkHistory(
+                new LocalRun(directory, basePort, seed, Duration.ofSeconds(seconds), selectedKinds).recordHistory());
     }
 
     @Command(name = "external", description = "Runs the clients against a cluster whose faults come from outside.")

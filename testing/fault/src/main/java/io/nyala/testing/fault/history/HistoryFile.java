@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -19,7 +20,11 @@ final class HistoryFile implements AutoCloseable {
 
     HistoryFile(Path file, long seed, boolean hasFaultRecords) throws IOException {
         writer = Files.newBufferedWriter(file);
-        appendEvent(new Event.Header(Event.Header.FORMAT_VERSION, seed, hasFaultRecords));
+        appendEvent(new Event.Header(
+                Event.Header.FORMAT_VERSION,
+                seed,
+                hasFaultRecords,
+                Instant.now().toString()));
     }
 
     static List<Event> readEvents(Path file) throws IOException {

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * complete write, so a missing or repeated row shows. A probe of the constant table returns write id 0 only.
  */
 enum Probe {
-    FACT_SCAN(null, 24_000, 288_012_000, "SELECT 0, count(*), sum(id) FROM facts"),
-    FACT_JOIN(null, 24_000, 576_024_000, """
+    FACT_SCAN(null, 360_000, 64_800_180_000L, "SELECT 0, count(*), sum(id) FROM facts"),
+    /** Large enough to be repartitioned among several workers. */
+    FACT_JOIN(null, 360_000, 129_600_360_000L, """
             SELECT 0, count(*), sum(first.id + second.id)
             FROM facts AS first JOIN facts AS second ON first.mirror_id = second.id"""),
     ENTRY_SCAN(WriteKind.LOAD, 60, 1830, "SELECT write_id, count(*), sum(amount) FROM entries GROUP BY write_id"),
@@ -27,7 +28,7 @@ enum Probe {
     static final String VERSION_LABEL = "VERSION";
     static final List<String> SETUP_STATEMENTS = List.of(
             "CREATE TABLE facts (id bigint, mirror_id bigint, part bigint) PARTITIONED BY (part)",
-            "INSERT INTO facts SELECT id, 24001 - id, id % 12 FROM generate_series(1, 24000) AS series (id)",
+            "INSERT INTO facts SELECT id, 360001 - id, id % 12 FROM generate_series(1, 360000) AS series (id)",
             """
             CREATE TABLE entries (write_id bigint, amount bigint, extra bigint, epoch bigint, part bigint)
             PARTITIONED BY (epoch, part)""",

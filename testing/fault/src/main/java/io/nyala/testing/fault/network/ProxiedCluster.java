@@ -1,0 +1,47 @@
+package io.nyala.testing.fault.network;
+
+import io.nyala.cli.cluster.ClusterOptions;
+import io.nyala.cli.cluster.ClusterSpec;
+import io.nyala.cli.cluster.NodeSpec;
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Setting;
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A local cluster whose nodes reach each other only through a LinkProxy. Clients connect directly. */
+public record ProxiedCluster(LocalCluster nodes, LinkProxy proxy) implements AutoCloseable {
+    /** The options must have a base port. */
+    public static ProxiedCluster start(Path root, ClusterOptions options) throws IOException {
+        ClusterSpec spec = ClusterSpec.create(options);
+        Map<String, String> settings = new HashMap<>(options.settings());
+        settings.put(Setting.ADVERTISED_HOST.key(), LinkProxy.PROXY_HOST);
+        settings.put(Setting.HEALTH_ADDRESS.key(), formatAddresses(spec, NodeRole.HEALTH));
+        settings.put(Setting.CATALOG_ADDRESSES.key(), formatAddresses(spec, NodeRole.CATALOG));
+        LinkProxy proxy =
+                new LinkProxy(spec.nodes().stream().collect(Collectors.toMap(NodeSpec::name, NodeSpec::getPeerPort)));
+        ClusterOptions proxiedOptions = new ClusterOptions(
+                options.workerCount(),
+                options.catalogReplicaCount(),
+                options.basePort(),
+                options.heapBytes(),
+                settings);
+        return new ProxiedCluster(LocalCluster.start(root, proxiedOptions), proxy);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (proxy) {
+            nodes.close();
+        }
+    }
+
+    private static String formatAddresses(ClusterSpec spec, NodeRole role) {
+        return spec.getNodes(role).stream()
+                .map(node -> LinkProxy.PROXY_HOST + ":" + node.getPeerPort())
+                .collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,155 @@
+package io.nyala.testing.fault.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.fault.history.Event.Call;
+import io.nyala.testing.fault.history.Event.Fault;
+import io.nyala.testing.fault.history.Event.Outcome;
+import io.nyala.testing.fault.history.Event.Read;
+import io.nyala.testing.fault.history.Event.RowGroup;
+import io.nyala.testing.fault.history.Event.Write;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Adds events to a valid history, in which sync load 1 is acknowledged at 100 ms and a final read shows it. */
+class HistoryTest {
+    private static final int WRITER = 1;
+    private static final int READER = 2;
+    private static final String COORDINATOR = "worker-1";
+
+    @Test
+    void validHistoryHasNoViolation() {
+        assertThat(findPromises(createRead(READER, 50, 5, ""), createRead(READER, 200, 6, "1")))
+                .isEmpty();
+    }
+
+    @Test
+    void missingRowsViolateP1() {
+        Read read = createRead(200, List.of(Probe.ENTRY_SCAN), new RowGroup(Probe.ENTRY_SCAN, 40, 1220, "1"));
+        assertThat(findPromises(read)).containsExactly("P1");
+        assertThat(findPromises(createRead(200, List.of(Probe.FACT_JOIN)))).containsExactly("P1");
+    }
+
+    @Test
+    void halfOfATransactionViolatesP1() {
+        Read read = createRead(
+                50, List.of(Probe.RECEIPT_SCAN, Probe.ENTRY_SCAN), new RowGroup(Probe.ENTRY_SCAN, 60, 1830, "1"));
+        assertThat(findPromises(read)).containsExactly("P1");
+    }
+
+    @Test
+    void visibleWriteThatFailedViolatesP1ButOneWithUnknownOutcomeDoesNot() {
+        Read read = createRead(READER, 500_000, 100, "1-2");
+        assertThat(findPromises(createWrite(2, true, Outcome.FAILED), read)).containsExactly("P1");
+        assertThat(findPromises(createWrite(2, true, Outcome.UNKNOWN), read)).isEmpty();
+    }
+
+    @Test
+    void staleReadAfterSyncWriteViolatesP2() {
+        assertThat(findPromises(createRead(READER, 200, 5, ""))).containsExactly("P2");
+    }
+
+    @Test
+    void writeWithoutSyncMayBeInvisibleForTenSecondsOrWhileAServiceIsDown() {
+        Write write = createWrite(1, false, Outcome.ACKNOWLEDGED);
+        Read lateRead = createRead(READER, 11_000, 5, "");
+        assertThat(findPromisesAfter(write, createRead(READER, 9000, 5, ""))).isEmpty();
+        assertThat(findPromisesAfter(write, lateRead)).containsExactly("P2");
+        assertThat(findPromisesAfter(write, lateRead, createFault("catalog", "catalog-1")))
+                .isEmpty();
+    }
+
+    @Test
+    void fallingVersionOrInvisibleOwnWriteViolatesP3() {
+        assertThat(findPromises(createRead(READER, 200, 7, "1"), createRead(READER, 300, 6, "1")))
+                .containsExactly("P3");
+        assertThat(findPromisesAfter(createWrite(1, false, Outcome.ACKNOWLEDGED), createRead(WRITER, 200, 5, "")))
+                .containsExactly("P3");
+    }
+
+    @Test
+    void startAfterADeathInTheSameProcessViolatesP4() {
+        String death = "DEBUG dispatch - death worker=worker-2 incarnation=7 nanos=100 pid=1\n";
+        String start = "DEBUG dispatch - start worker=worker-2 incarnation=%d nanos=%d pid=%d of query 1\n";
+        assertThat(findPromises(DispatchRecords.parseLog(COORDINATOR, death + start.formatted(7, 101, 1))))
+                .containsExactly("P4");
+        String validStarts = start.formatted(7, 99, 1) + start.formatted(8, 101, 1) + start.formatted(7, 101, 2);
+        assertThat(findPromises(DispatchRecords.parseLog(COORDINATOR, death + validStarts)))
+                .isEmpty();
+    }
+
+    @Test
+    void errorAfterTheDeadlineViolatesP4() {
+        Fault fault = createFault("worker", "worker-2");
+        assertThat(findPromises(fault, createFailedRead(1, 15_001))).containsExactly("P4");
+        assertThat(findPromises(fault, createFailedRead(1, 8000))).isEmpty();
+    }
+
+    @Test
+    void failedReadDuringAServiceOutageViolatesP5() {
+        assertThat(findPromises(createFault("health", "health"), createFailedRead(1, 10)))
+                .containsExactly("P5");
+    }
+
+    @Test
+    void failedReadDespiteRetriesViolatesP6UnlessItsCoordinatorIsFaulty() {
+        assertThat(findPromises(createFault("worker", "worker-2"), createFailedRead(3, 10)))
+                .containsExactly("P6");
+        assertThat(findPromises(createFault("worker", COORDINATOR), createFailedRead(3, 10)))
+                .isEmpty();
+    }
+
+    @Test
+    void lostWriteViolatesP2AndP6() {
+        assertThat(findPromises(createWrite(2, false, Outcome.ACKNOWLEDGED))).containsExactly("P2", "P6");
+    }
+
+    private static List<String> findPromises(Event... additions) {
+        return findPromisesAfter(createWrite(1, true, Outcome.ACKNOWLEDGED), additions);
+    }
+
+    private static List<String> findPromisesAfter(Write firstWrite, Event... additions) {
+        List<Event> events = new ArrayList<>();
+        events.add(new Event.Header(Event.Header.FORMAT_VERSION, 0, true, null));
+        events.add(firstWrite);
+        events.addAll(List.of(additions));
+        Read last = createRead(3, 100_000, 99, "1");
+        events.add(new Read(last.call(), last.probes(), 3, true, last.version(), last.rowGroups()));
+        return new History(events)
+                .findViolations().stream().map(Violation::promise).distinct().toList();
+    }
+
+    private static Write createWrite(int writeId, boolean isSync, Outcome outcome) {
+        return new Write(new Call(WRITER, COORDINATOR, 10, 100, null), WriteKind.LOAD, writeId, isSync, outcome);
+    }
+
+    private static Read createRead(int session, long startMillis, long version, String writeIds) {
+        return new Read(
+                new Call(session, COORDINATOR, startMillis, startMillis + 10, null),
+                List.of(Probe.ENTRY_SCAN),
+                3,
+                false,
+                version,
+                List.of(new RowGroup(Probe.ENTRY_SCAN, 60, 1830, writeIds)));
+    }
+
+    private static Read createRead(long startMillis, List<Probe> probes, RowGroup... groups) {
+        return new Read(
+                new Call(READER, COORDINATOR, startMillis, startMillis + 10, null),
+                probes,
+                3,
+                false,
+                6,
+                List.of(groups));
+    }
+
+    private static Read createFailedRead(int maxAttemptCount, long durationMillis) {
+        Call call = new Call(READER, COORDINATOR, 2000, 2000 + durationMillis, "08006 connection failure");
+        return new Read(call, List.of(Probe.FACT_SCAN), maxAttemptCount, false, -1, List.of());
+    }
+
+    private static Fault createFault(String role, String node) {
+        return new Fault(FaultKind.KILL, role, List.of(node), 1000, 30_000);
+    }
+}
