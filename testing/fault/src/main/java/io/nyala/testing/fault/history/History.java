@@ -12,7 +12,7 @@ record History(List<Event> events) {
     }
 
     boolean hasFaultRecords() {
-        return getEvents(Event.Header.class).getFirst().hasFaultRecords();
+        return events.getFirst() instanceof Event.Header header && header.hasFaultRecords();
     }
 
     /** Returns the violations of all promises, ordered by promise. */

@@ -2,6 +2,7 @@ package io.nyala.testing.fault.network;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -21,10 +22,9 @@ import java.util.regex.Pattern;
  * direction holds back bytes and the end of the stream, as lost packets do, and delivers them once it is unblocked.
  */
 public final class LinkProxy implements AutoCloseable {
-    /** The nodes advertise this loopback address and listen on NODE_HOST, with the same port on both. */
+    /** The nodes advertise this loopback address and listen on 127.0.0.1, with the same port on both. */
     static final String PROXY_HOST = "127.0.0.2";
 
-    private static final String NODE_HOST = "127.0.0.1";
     private static final int BUFFER_BYTES = 64 << 10;
     /** The initiator's handshake message has its name in field 3, after a length byte and before field 4. */
     private static final Pattern INITIATOR_NAME = Pattern.compile("(?s)\\x1a.(worker-\\d+|catalog-\\d+|health)");
@@ -41,7 +41,7 @@ public final class LinkProxy implements AutoCloseable {
         for (Map.Entry<String, Integer> entry : portsByNode.entrySet()) {
             ServerSocket listener = new ServerSocket();
             listeners.add(listener);
-            listener.bind(new InetSocketAddress(PROXY_HOST, entry.getValue()));
+            listener.bind(new InetSocketAddress(InetAddress.ofLiteral(PROXY_HOST), entry.getValue()));
             Thread.startVirtualThread(() -> acceptConnections(listener, entry.getKey()));
         }
     }
@@ -91,7 +91,7 @@ public final class LinkProxy implements AutoCloseable {
         sockets.addAll(ends);
         try (initiator;
                 acceptor) {
-            acceptor.connect(new InetSocketAddress(NODE_HOST, initiator.getLocalPort()));
+            acceptor.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), initiator.getLocalPort()));
             initiator.setTcpNoDelay(true);
             acceptor.setTcpNoDelay(true);
             // The challenge passes unconditionally, because only the answer to it names the initiator.
