@@ -47,7 +47,7 @@ final class QueryCluster implements AutoCloseable {
     }
 
     record Result(
-            List<List<@Nullable String>> rows, @Nullable SQLException error, long endNanos) {}
+            List<List<@Nullable String>> rows, @Nullable Exception error, long endNanos) {}
 
     final LocalCluster nodes;
     final LinkProxy proxy;

@@ -141,11 +141,10 @@ class QueryFaultTest {
                             .map(future -> future.orTimeout(2, TimeUnit.MINUTES).join())
                             .toList();
             for (Result result : results) {
-                SQLException error = result.error();
-                if (error == null) {
-                    assertThat(result.rows()).isEqualTo(EXPECTED_ROWS);
-                } else {
+                if (result.error() instanceof SQLException error) {
                     assertThat(error.getSQLState()).as(error.getMessage()).startsWith("53");
+                } else {
+                    assertThat(result.rows()).isEqualTo(EXPECTED_ROWS);
                 }
             }
             assertThat(results).anyMatch(result -> result.error() == null);
