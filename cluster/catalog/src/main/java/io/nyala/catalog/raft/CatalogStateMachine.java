@@ -50,6 +50,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     private long unsavedEntryCount;
     private long unsavedBytes;
     private volatile long lastSnapshotBytes;
+    private volatile boolean logFailed;
 
     CatalogStateMachine(
             CatalogStore store,
@@ -69,6 +70,16 @@ final class CatalogStateMachine extends BaseStateMachine {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
         reinitialize();
+    }
+
+    /** After one failed write Ratis refuses all later ones, but keeps voting and leading until it is restarted. */
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        logFailed = true;
+    }
+
+    boolean hasLogFailed() {
+        return logFailed;
     }
 
     @Override

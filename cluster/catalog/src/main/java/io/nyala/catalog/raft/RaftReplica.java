@@ -55,6 +55,7 @@ final class RaftReplica implements Closeable {
 private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
 
     private final VotingBarrier barrier;
+    private final CatalogStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
@@ -77,6 +78,7 @@ private long lastLeaderNanos = System.nanoTime();
             RpcTransport transport,
             CatalogStateMachine stateMachine)
             throws IOException {
+        this.stateMachine = stateMachine;
         Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
         replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
         barrier = new VotingBarrier(addresses.size());
@@ -104,7 +106,7 @@ private long lastLeaderNanos = System.nanoTime();
     }
 
     boolean isAlive() {
-        return division.getInfo().isAlive();
+        return division.getInfo().isAlive() && !stateMachine.hasLogFailed();
     }
 
     long getLeaderTerm() {

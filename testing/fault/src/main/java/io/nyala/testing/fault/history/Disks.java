@@ -46,6 +46,9 @@ final class Disks {
 
     /** Returns true if a stopped node has a data file that no other worker has, whose loss no promise covers. */
     boolean holdsLastReplica(String name) throws IOException {
+        if (!cluster.getWorkerNames().contains(name)) {
+            return false;
+        }
         Set<String> fileNames = listDataFiles(name);
         for (String worker : cluster.getWorkerNames()) {
             if (!worker.equals(name)) {
@@ -85,9 +88,6 @@ final class Disks {
     }
 
     private Set<String> listDataFiles(String name) throws IOException {
-        if (!cluster.getWorkerNames().contains(name)) {
-            return new HashSet<>();
-        }
         try (Stream<Path> files = Files.list(cluster.getDataDirectory(name).resolve(DATA_FILES))) {
             return files.map(file -> file.getFileName().toString()).collect(Collectors.toCollection(HashSet::new));
         }

@@ -3,6 +3,7 @@ package io.nyala.testing.fault.history;
 import io.nyala.common.NyalaException;
 import io.nyala.testing.fault.history.FaultSchedule.PlannedFault;
 import io.nyala.testing.fault.network.ProxiedCluster;
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class FaultInjector {
         }
     }
 
-    /** Returns true once all nodes serve and see each other again, or false if the cluster did not recover. */
+    /** Returns true once all nodes serve, see each other and have their replicas again, or false if the cluster did not recover. */
     boolean runRound(List<PlannedFault> faults) throws InterruptedException {
         List<Callable<Boolean>> tasks = new ArrayList<>();
         faults.forEach(fault -> tasks.add(() -> applyFault(fault)));
@@ -55,8 +56,12 @@ final class FaultInjector {
             reportExitedNodes(faults);
             nodes.startAllNodes();
             Thread.sleep(RECOVERY_MARGIN);
+            for (String name : nodes.getWorkerNames()) {
+                Await.waitUntil(
+                        name + " has restored its replicas", () -> nodes.readMetric(name, "nyala_damaged_replicas") == 0);
+            }
             return true;
-        } catch (ExecutionException | NyalaException e) {
+        } catch (ExecutionException | NyalaException | AssertionError e) {
             history.appendEvent(new Event.Incident("P6", "no recovery from " + faults + ": " + e.getMessage()));
             return false;
         } finally {
