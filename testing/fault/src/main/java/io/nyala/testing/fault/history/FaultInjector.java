@@ -58,7 +58,8 @@ final class FaultInjector {
             Thread.sleep(RECOVERY_MARGIN);
             for (String name : nodes.getWorkerNames()) {
                 Await.waitUntil(
-                        name + " has restored its replicas", () -> nodes.readMetric(name, "nyala_damaged_replicas") == 0);
+                        name + " has restored its replicas",
+                        () -> nodes.readMetric(name, "nyala_damaged_replicas") == 0);
             }
             return true;
         } catch (ExecutionException | NyalaException | AssertionError e) {

@@ -29,13 +29,11 @@ public final class HistoryCommand {
             @Option(names = "--seconds", required = true) int seconds,
             @Option(names = "--seed", required = true) long seed,
             @Option(names = "--dir", required = true, description = "A new directory.") Path directory,
-            @Option(names = "--base-port", defaultValue = "14000", description = "The first of 27 ports.") int basePort,
             @Option(names = "--faults", split = ",", description = "Default: ${COMPLETION-CANDIDATES}.") @Nullable
                     List<FaultKind> kinds)
             throws IOException, SQLException, InterruptedException {
         List<FaultKind> selectedKinds = kinds == null ? List.of(FaultKind.values()) : kinds;
-        return checkHistory(
-                new LocalRun(directory, basePort, seed, Duration.ofSeconds(seconds), selectedKinds).recordHistory());
+        return checkHistory(new LocalRun(directory, seed, Duration.ofSeconds(seconds), selectedKinds).recordHistory());
     }
 
     @Command(name = "external", description = "Runs the clients against a cluster whose faults come from outside.")

@@ -23,9 +23,9 @@ import java.util.stream.IntStream;
  *
  * @param kinds the faults to draw from; FULL_DISK mounts file systems, and therefore requires root
  */
-record LocalRun(Path directory, int basePort, long seed, Duration duration, List<FaultKind> kinds) {
-    static final int WORKER_COUNT = 5;
-    static final int CATALOG_REPLICA_COUNT = 3;
+record LocalRun(Path directory, long seed, Duration duration, List<FaultKind> kinds) {
+    private static final int WORKER_COUNT = 5;
+    private static final int CATALOG_REPLICA_COUNT = 3;
     private static final long HEAP_BYTES = 512L << 20;
     /** Longer than every bound that the checker applies. */
     private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(75);
@@ -38,8 +38,7 @@ record LocalRun(Path directory, int basePort, long seed, Duration duration, List
 
     /** Returns the history file. */
     Path recordHistory() throws IOException, InterruptedException, SQLException {
-        ClusterOptions options =
-                new ClusterOptions(WORKER_COUNT, CATALOG_REPLICA_COUNT, basePort, HEAP_BYTES, SETTINGS);
+        ClusterOptions options = new ClusterOptions(WORKER_COUNT, CATALOG_REPLICA_COUNT, null, HEAP_BYTES, SETTINGS);
         Path file = directory.resolve("history.jsonl");
         List<Path> volumes = new ArrayList<>();
         try {
@@ -50,7 +49,8 @@ record LocalRun(Path directory, int basePort, long seed, Duration duration, List
                     volumes.add(volume);
                 }
             }
-            try (ProxiedCluster cluster = ProxiedCluster.start(directory, options);
+            try (ProxiedCluster cluster =
+                            ProxiedCluster.start(directory, WORKER_COUNT, CATALOG_REPLICA_COUNT, HEAP_BYTES, SETTINGS);
                     HistoryFile history = new HistoryFile(file, seed, true)) {
                 runWorkload(cluster, history);
             }

@@ -3,6 +3,7 @@ package io.nyala.testing.fault.network;
 import io.nyala.cli.cluster.ClusterOptions;
 import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeSpec;
+import io.nyala.cli.cluster.PortReservation;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Setting;
 import io.nyala.testing.harness.LocalCluster;
@@ -14,22 +15,20 @@ import java.util.stream.Collectors;
 
 /** A local cluster whose nodes reach each other only through a LinkProxy. Clients connect directly. */
 public record ProxiedCluster(LocalCluster nodes, LinkProxy proxy) implements AutoCloseable {
-    /** The options must have a base port. */
-    public static ProxiedCluster start(Path root, ClusterOptions options) throws IOException {
-        ClusterSpec spec = ClusterSpec.create(options);
-        Map<String, String> settings = new HashMap<>(options.settings());
+    public static ProxiedCluster start(
+            Path root, int workerCount, int catalogReplicaCount, long heapBytes, Map<String, String> extraSettings)
+            throws IOException {
+        PortReservation ports = PortReservation.reservePorts(workerCount + 1 + catalogReplicaCount);
+        ClusterSpec spec = ClusterSpec.create(
+                new ClusterOptions(workerCount, catalogReplicaCount, ports.getBasePort(), heapBytes, Map.of()));
+        Map<String, String> settings = new HashMap<>(extraSettings);
         settings.put(Setting.ADVERTISED_HOST.key(), LinkProxy.PROXY_HOST);
         settings.put(Setting.HEALTH_ADDRESS.key(), formatAddresses(spec, NodeRole.HEALTH));
         settings.put(Setting.CATALOG_ADDRESSES.key(), formatAddresses(spec, NodeRole.CATALOG));
         LinkProxy proxy =
                 new LinkProxy(spec.nodes().stream().collect(Collectors.toMap(NodeSpec::name, NodeSpec::getPeerPort)));
-        ClusterOptions proxiedOptions = new ClusterOptions(
-                options.workerCount(),
-                options.catalogReplicaCount(),
-                options.basePort(),
-                options.heapBytes(),
-                settings);
-        return new ProxiedCluster(LocalCluster.start(root, proxiedOptions), proxy);
+        return new ProxiedCluster(
+                LocalCluster.start(root, ports, workerCount, catalogReplicaCount, heapBytes, settings), proxy);
     }
 
     @Override

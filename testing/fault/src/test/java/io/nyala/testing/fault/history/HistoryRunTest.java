@@ -2,7 +2,6 @@ package io.nyala.testing.fault.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.cli.cluster.Ports;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -17,7 +16,6 @@ class HistoryRunTest {
     void faultsUnderLoadViolateNoPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         LocalRun run = new LocalRun(
                 directory,
-                Ports.findRandomRange(LocalRun.WORKER_COUNT + 1 + LocalRun.CATALOG_REPLICA_COUNT),
                 Long.getLong("nyala.seed", 1),
                 Duration.ofSeconds(Integer.getInteger("nyala.historySeconds", 30)),
                 Arrays.stream(FaultKind.values())

@@ -1,7 +1,5 @@
 package io.nyala.testing.fault.query;
 
-import io.nyala.cli.cluster.ClusterOptions;
-import io.nyala.cli.cluster.Ports;
 import io.nyala.testing.fault.network.LinkProxy;
 import io.nyala.testing.fault.network.LinkProxy.Link;
 import io.nyala.testing.fault.network.ProxiedCluster;
@@ -55,11 +53,8 @@ final class QueryCluster implements AutoCloseable {
     private final List<Link> blockedLinks = new ArrayList<>();
 
     QueryCluster(Path directory, int catalogReplicaCount) throws IOException, SQLException {
-        int basePort = Ports.findRandomRange(WORKER_COUNT + 1 + catalogReplicaCount);
         cluster = ProxiedCluster.start(
-                directory,
-                new ClusterOptions(
-                        WORKER_COUNT, catalogReplicaCount, basePort, 512L << 20, Map.of("query-threads", "1")));
+                directory, WORKER_COUNT, catalogReplicaCount, 512L << 20, Map.of("query-threads", "1"));
         nodes = cluster.nodes();
         proxy = cluster.proxy();
         nodes.executeSql(0, "CREATE TABLE facts (id bigint, mirror_id bigint, part bigint) PARTITIONED BY (part)");
