@@ -15,9 +15,11 @@ public final class OutcomeComparison {
 
     private OutcomeComparison() {}
 
-    /** Returns a description of the first difference, or null. Neither outcome is an error. */
+    /** Returns a description of the first difference, or null. expected is not an error. */
     public static @Nullable String findDifference(QueryOutcome expected, QueryOutcome actual, boolean isOrdered) {
-        if (!expected.typeNames().equals(actual.typeNames())) {
+        if (actual.isError()) {
+            return actual.sqlState() + " " + actual.errorMessage();
+        } else if (!expected.typeNames().equals(actual.typeNames())) {
             return "expected types " + expected.typeNames() + ", received " + actual.typeNames();
         }
         List<String> expectedRows = normalizeRows(expected, isOrdered);

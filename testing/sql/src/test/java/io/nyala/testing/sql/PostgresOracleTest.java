@@ -61,6 +61,7 @@ class PostgresOracleTest {
             comparisons.add((nyalaConnection, postgresConnection) -> {
                 DifferentialRun.Report report = new DifferentialRun(nyalaConnection, postgresConnection, seed)
                         .compareQueries(QUERIES_PER_SCHEMA);
+                assertThat(report.outOfMemoryCount()).isLessThanOrEqualTo(QUERIES_PER_SCHEMA / 200);
                 assertThat(report.nonEmptyCount()).isGreaterThan(report.comparedCount() / 4);
                 return report.differences();
             });

@@ -78,10 +78,8 @@ public final class SqliteSuiteRunner {
                 fileMatchCount++;
                 continue;
             }
-            String difference = actual.isError()
-                    ? actual.sqlState() + " " + actual.errorMessage()
-                    : OutcomeComparison.findDifference(
-                            expected, actual, record.sql().contains("ORDER BY"));
+            String difference = OutcomeComparison.findDifference(
+                    expected, actual, record.sql().contains("ORDER BY"));
             if (difference != null) {
                 failures.add(
                         "%s%n  %s:%d%n  %s".formatted(difference, resourceName, record.lineNumber(), record.sql()));

@@ -12,16 +12,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Runs seeded random queries over one seeded schema on Nyala and PostgreSQL, and collects the differences. */
 public final class DifferentialRun {
     /**
      * @param comparedCount the queries that PostgreSQL answered, each of which Nyala ran twice
      * @param nonEmptyCount those of them that returned rows
+     * @param outOfMemoryCount those of them that exceeded the memory limit on large tables with rules disabled
      */
-    public record Report(int comparedCount, int nonEmptyCount, List<String> differences) {}
+    public record Report(int comparedCount, int nonEmptyCount, int outOfMemoryCount, List<String> differences) {}
 
+    private static final String OUT_OF_MEMORY = "53200";
     private static final Set<OptionalRule> SHUFFLE_AVOIDING_RULES =
             Set.of(OptionalRule.REPLICATE_SCANS, OptionalRule.BROADCAST_JOINS, OptionalRule.GATHER_SMALL_INPUTS);
     /** Without these, a correlated subquery over large tables needs too much time and memory. */
@@ -48,6 +49,7 @@ public final class DifferentialRun {
         List<String> differences = new ArrayList<>();
         int comparedCount = 0;
         int nonEmptyCount = 0;
+        int outOfMemoryCount = 0;
         for (long seed = schemaSeed << 32; comparedCount < queryCount; seed++) {
             QueryGenerator.GeneratedQuery query = new QueryGenerator(schema, seed).generateStatement();
             QueryOutcome expected = QueryOutcome.executeStatement(postgres, query.sql());
@@ -61,15 +63,19 @@ public final class DifferentialRun {
             comparedCount++;
             nonEmptyCount += expected.rows().isEmpty() ? 0 : 1;
             for (String disabledRules : List.of("", chooseDisabledRules(new Choices(~seed), query))) {
-                String difference = findDifference(query, expected, disabledRules);
-                if (difference != null) {
+                LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = '" + disabledRules + "'");
+                QueryOutcome actual = QueryOutcome.executeStatement(nyala, query.sql());
+                String difference = OutcomeComparison.findDifference(expected, actual, query.isOrdered());
+                if (OUT_OF_MEMORY.equals(actual.sqlState()) && query.readsLargeTables() && !disabledRules.isEmpty()) {
+                    outOfMemoryCount++;
+                } else if (difference != null) {
                     differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s;"
                             .formatted(difference, schemaSeed, disabledRules, query.sql()));
                     break;
                 }
             }
         }
-        return new Report(comparedCount, nonEmptyCount, differences);
+        return new Report(comparedCount, nonEmptyCount, outOfMemoryCount, differences);
     }
 
     private void loadSchema(RandomSchema schema) throws SQLException {
@@ -103,14 +109,5 @@ public final class DifferentialRun {
                 .filter(rule -> !query.readsLargeTables() || !CROSS_PRODUCT_AVOIDING_RULES.contains(rule))
                 .map(OptionalRule::name)
                 .collect(Collectors.joining(","));
-    }
-
-    private @Nullable String findDifference(
-            QueryGenerator.GeneratedQuery query, QueryOutcome expected, String disabledRules) throws SQLException {
-        LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = '" + disabledRules + "'");
-        QueryOutcome actual = QueryOutcome.executeStatement(nyala, query.sql());
-        return actual.isError()
-                ? actual.sqlState() + " " + actual.errorMessage()
-                : OutcomeComparison.findDifference(expected, actual, query.isOrdered());
     }
 }

@@ -152,7 +152,10 @@ final class QueryGenerator {
             }
         }
         boolean isGrouped = !calls.isEmpty();
-        if (!isSingleRow && choices.chooseWithPercent(18)) {
+        // PostgreSQL 15 skips the sort of a window over grouping sets if WHERE makes a key constant, and returns wrong
+        // rows.
+        boolean hasGroupingSets = isGrouped && calls.getLast().text().startsWith("GROUPING");
+        if (!isSingleRow && choices.chooseWithPercent(18) && !hasGroupingSets) {
             CallGenerator windows = new CallGenerator(choices, this, values);
             Supplier<List<TypedSql>> windowCalls =
                     () -> List.of(windows.generateWindowCall(true), windows.generateWindowCall(false));

@@ -1,0 +1,42 @@
+# Checking SQL results against PostgreSQL
+
+## Problem
+
+We own type coercion, decorrelation and the optimizer's rewrites, and a bug in any of them is a silent wrong answer.
+Expected results that we write ourselves would repeat our misreadings of PostgreSQL's semantics.
+
+## What we run, and what each check found
+
+| Check | Size | Findings |
+|---|---|---|
+| Logic files, with the results recorded from PostgreSQL | 18 files of edge cases | A `WITH` query with `LIMIT` gave different rows at each reference. A correlated volatile subquery ran once per distinct outer value. `FILTER` in a window, and `CASE` around a subquery, did not prevent a division by zero. A function in `FROM` could not return an array. All are fixed |
+| Random queries | 100,000, after about 160,000 during development | The result type of `nullif(varchar, ...)`; a repeated subquery in an aggregate with `DISTINCT` and `ORDER BY` was refused. Both are fixed. No wrong row of ours |
+| sqllogictest | 120,214 queries | None |
+| Mutated statements, in process | 5 million | None |
+| Mutated statements on both systems, once | 45,805, of which 1,860 valid | Only undefined row orders, syntax that we accept beyond PostgreSQL, and refusals of rare syntax |
+| Each literal of the logic files replaced by an untyped parameter, once | 399 | The fraction of a percentile was ambiguous; fixed. A `RANGE` offset is inferred as `bigint`, not `integer` |
+
+We expected the random queries to find most bugs. The few hundred written cases found all the wrong answers, because those
+involve volatile functions, undefined orders and run-time errors, which a generator of deterministic queries must avoid.
+
+## The generator
+
+- Values come from domains of 2 to 24 values with up to 70% NULL, so that joins match and groups have several rows. 57% of
+  the queries return rows.
+- Tables have 0 to 9,000 rows and random partition keys. Columns are widened, dropped, renamed and added between loads.
+- Results must be deterministic. `LIMIT` sorts by all columns, a `SELECT` has at most one window call that depends on the
+  position of equal rows, and floats are multiples of 0.25.
+- Tiny tables never get shuffles or cost-based rewrites. The second run of each query therefore disables a random set of
+  rules, often including broadcasts and the optimizer's benefit checks.
+- A query that PostgreSQL refuses, or does not finish in 500 ms, is skipped and not counted.
+
+## Differences that were not our bugs
+
+The generator now avoids each of these. The final run used the same seeds as the runs that met them.
+
+| Difference | Cause |
+|---|---|
+| `last_value(x) OVER (ORDER BY x ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING EXCLUDE TIES)` over 1, 2, 2 | PostgreSQL returns NULL for the last row, although its `array_agg` over the same frame returns `{1}` |
+| `count(*) OVER (PARTITION BY k) ... WHERE k = 6 GROUP BY CUBE (v, k)` | PostgreSQL takes `k` as constant and omits the sort, although subtotal rows have NULL. It counted 10 rows where its own `CUBE` output has 11 |
+| A positional window over grouping sets | The generator left the `GROUPING` column out of the total order |
+| A timeout and memory errors with all rules disabled | Without predicate pushdown, a correlated subquery over two 9,000-row tables is a cross product. Four rules now stay on for large tables, and the test counts the remaining memory errors separately, allowing 0.5% |
