@@ -21,8 +21,8 @@ final class ReplicaChooser {
 
     private static final double MAX_LOAD_PENALTY = 500;
     private static final double SLOW_PENALTY = 1e3;
-    private static final double SUSPECT_PENALTY = 1e6;
-    private static final double AVOIDED_PENALTY = 1e9;
+    private static final double AVOIDED_PENALTY = 1e6;
+    private static final double SUSPECT_PENALTY = 1e9;
     private static final double UNUSED_WORKER_PENALTY = 20;
     private static final double JITTER = 0.2;
 
@@ -124,11 +124,11 @@ final class ReplicaChooser {
     }
 
     private double getPenalty(WorkerInfo worker) {
-        if (input.exclusions().isAvoided(worker.name())) {
-            return AVOIDED_PENALTY;
-        }
         if (worker.state() == WorkerState.SUSPECT) {
             return SUSPECT_PENALTY;
+        }
+        if (input.exclusions().isAvoided(worker.name())) {
+            return AVOIDED_PENALTY;
         }
         return worker.slow() || worker.draining() ? SLOW_PENALTY : 1;
     }

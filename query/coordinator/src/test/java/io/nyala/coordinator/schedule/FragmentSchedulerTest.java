@@ -76,6 +76,17 @@ class FragmentSchedulerTest {
     }
 
     @Test
+    void aLateWorkerIsPreferredToASuspectOne() {
+        setWorker(1, WorkerState.SUSPECT, false);
+        setWorker(3, WorkerState.SUSPECT, false);
+        exclusions.avoidWorker("worker-2");
+
+        Schedule schedule = createSchedule(List.of(new DataFile(0, 1, 10, 0, 1, 0, List.of())), 0);
+
+        assertThat(getNames(schedule.nodesByFragmentId().get(2))).containsExactly("worker-2");
+    }
+
+    @Test
     void aFileWithoutAUsableReplicaIsAnError() {
         setWorker(1, WorkerState.DEAD, false);
         exclusions.excludeReplica("worker-0", 0);

@@ -1,0 +1,40 @@
+# Collector and JVM options of a one-core worker
+
+**Problem.** The first `fleet` run (250 machines of 1 core and 4 GiB, 60 queries/s) had a p99 of 16 s in its first minute
+and 3.0 s in the next 30 s, although the query thread used only 10% of each core. A query that touches 250 workers
+waits for whichever one is paused.
+
+**Method.** Different options ran side by side on one fleet, by worker index, so they saw the same traffic. We counted how
+often a worker of each group was the slowest node of a query on more than 150 workers, and read four workers' safepoint
+logs per group. One run each; the machines differ in speed by a factor of two or more.
+
+| 180 s from start, AOT cache, heap not pre-touched | Times slowest | Its mean time, ms | Total pause per worker, s | Longest pause, ms |
+|---|---|---|---|---|
+| Serial, 128 MB young generation | 93 | 849 | 7.1-12.0 | 235-522 |
+| G1, 20 ms pause goal | 100 | 758 | 4.3-7.3 | 248-708 |
+| Parallel | 75 | 692 | 3.8-5.0 | 628-769 |
+| ZGC | 207 | 1,324 | 0.2-0.7 | 37-251 |
+
+ZGC hardly pauses, but its workers were the slowest twice as often: it cannot use the cache's linked classes, and its
+concurrent work takes the only core.
+
+**The wrong guess** was that the pauses came from the live set or the young generation's size. The live heap was 30 MB. A
+young collection took 3 ms when it promoted nothing, and 130 ms when it promoted 25 MB. The time went into touching pages
+for the first time, which on a virtual machine also faults on the host.
+
+| 150 s from start, 800 MB pre-touched, huge pages | Times slowest | Its mean time, ms |
+|---|---|---|
+| Parallel | 109 | 1,002 |
+| G1 | 163 | 990 |
+| **Parallel, compiler threads at nice 6** | 95 | 617 |
+| G1, compiler threads at nice 6 | 94 | 926 |
+
+With the same build, pre-touching took the total pause of a Parallel worker from about 4 s to 0.9 s, its longest pause
+from about 650 ms to 92 ms, and the first minute's p99 from 17.7 s to 4.1 s. (That run also had no ZGC or Serial workers.)
+The C2 compiler uses 20-29% of the core in the first 30 s, and lowering its priority moves that into idle time.
+
+**What gained nothing.** The AOT cache alone left the first minute at 17.7 s against 16.0 s, in the run with mixed
+collectors. Compiling sooner with C1 (`Tier3InvocationThreshold=30`) left planning at 12 ms against 11 ms.
+
+**Choice.** Parallel, a pre-touched 1 GB initial heap with a 400 MB young generation, huge pages, and compiler threads at
+nice 10. The initial heap is fixed, not a share of memory, so that several workers on a large machine do not each touch 30 GB.
