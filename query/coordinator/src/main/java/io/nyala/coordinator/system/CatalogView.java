@@ -273,10 +273,18 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     Stream<CatalogRelation> streamRelations(ScanRestrictions restrictions, String oidColumn, String nameColumn) {
         Predicate<Object> oidTest = restrictions.getTest(oidColumn);
         Predicate<Object> nameTest = restrictions.getTest(nameColumn);
+        Stream<Relation> candidates = restrictions
+                .findOnlyValue(oidColumn)
+                .map(oid -> snapshot.findRelation(((Long) oid).intValue()).stream())
+                .or(() -> restrictions
+                        .findOnlyValue(nameColumn)
+                        .map(name -> snapshot.getSchemas().stream()
+                                .flatMap(schema -> snapshot.findRelation(schema.id(), (String) name).stream())))
+                .orElseGet(() -> snapshot.getRelations().stream());
         return Stream.concat(
                 SystemTables.getRelations().stream()
                         .filter(relation -> oidTest.test((long) relation.oid()) && nameTest.test(relation.name())),
-                snapshot.getRelations().stream()
+                candidates
                         .filter(relation -> oidTest.test((long) relation.getId()) && nameTest.test(relation.getName()))
                         .map(relation -> CatalogRelation.of(snapshot, relation)));
     }

@@ -11,6 +11,7 @@ import io.nyala.vector.Values;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -27,6 +28,8 @@ final class ScanRestrictions {
 
     private final PlanNode.VirtualScan scan;
     private final Map<String, Predicate<Object>> testsByColumnName = new HashMap<>();
+    private final Map<String, Object> minimums = new HashMap<>();
+    private final Map<String, Object> maximums = new HashMap<>();
 
     ScanRestrictions(PlanNode.VirtualScan scan) {
         this.scan = scan;
@@ -56,14 +59,24 @@ final class ScanRestrictions {
         return testsByColumnName.getOrDefault(columnName, _ -> true);
     }
 
+    /** Returns the one value that the column has in all result rows, if the filter's bounds allow no other. */
+    Optional<Object> findOnlyValue(String columnName) {
+        return Optional.ofNullable(minimums.get(columnName))
+                .filter(minimum -> minimum.equals(maximums.get(columnName)));
+    }
+
     private void addComparison(Expression operand, ComparisonOperator operator, Expression bound) {
-        if (bound instanceof Literal(Object limit, DataType _)) {
-            switch (operator) {
-                case EQUAL -> addTest(operand, value -> value.equals(limit));
-                case GREATER_OR_EQUAL -> addTest(operand, value -> Values.compareValues(value, limit) >= 0);
-                case LESS_OR_EQUAL -> addTest(operand, value -> Values.compareValues(value, limit) <= 0);
-                default -> {}
-            }
+        if (!(bound instanceof Literal literal) || literal.value() == null) {
+            return;
+        }
+        Object limit = literal.value();
+        if (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.GREATER_OR_EQUAL) {
+            addTest(operand, value -> Values.compareValues(value, limit) >= 0);
+            findColumnName(operand).ifPresent(name -> minimums.put(name, limit));
+        }
+        if (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.LESS_OR_EQUAL) {
+            addTest(operand, value -> Values.compareValues(value, limit) <= 0);
+            findColumnName(operand).ifPresent(name -> maximums.put(name, limit));
         }
     }
 
@@ -74,18 +87,27 @@ final class ScanRestrictions {
         Matcher matcher = (isRegex ? EXACT_REGEX : LIKE_PREFIX).matcher(pattern);
         if ((isRegex || call.name().equals("~~")) && matcher.matches()) {
             String prefix = matcher.group(1);
-            addTest(call.arguments().getFirst(), value -> ((String) value).startsWith(prefix));
+            if (isRegex || prefix.equals(pattern)) {
+                addComparison(
+                        call.arguments().getFirst(), ComparisonOperator.EQUAL, new Literal(prefix, DataType.TEXT));
+            } else {
+                addTest(call.arguments().getFirst(), value -> ((String) value).startsWith(prefix));
+            }
         }
     }
 
     private void addTest(Expression operand, Predicate<Object> test) {
+        findColumnName(operand).ifPresent(name -> testsByColumnName.merge(name, test, Predicate::and));
+    }
+
+    private Optional<String> findColumnName(Expression operand) {
         Expression column = operand instanceof Expression.Cast cast && keepsValue(cast) ? cast.operand() : operand;
         int outputIndex =
                 column instanceof Expression.Column output ? scan.outputs().indexOf(output) : -1;
-        if (outputIndex >= 0) {
-            testsByColumnName.merge(
-                    scan.table().getColumnNames().get(scan.columnIndexes().get(outputIndex)), test, Predicate::and);
-        }
+        return outputIndex < 0
+                ? Optional.empty()
+                : Optional.of(
+                        scan.table().getColumnNames().get(scan.columnIndexes().get(outputIndex)));
     }
 
     private static boolean keepsValue(Expression.Cast cast) {
