@@ -34,7 +34,17 @@ cost matters as much as the warm one, because each of 250 workers writes only no
 and the risk of files that others cannot read: tests have DuckDB read every type and every bit width, and pyarrow 25 read the
 `lineitem` file with page CRC verification on.
 
-**Not tried.** `LZ4_RAW` or Zstandard for text. Snappy stays because every reader supports it.
+**The codec.** After that, text was the one kind of column that we read more slowly than DuckDB. On one page of 16,384
+values, in ns per value (and compressed size):
+
+| Text | Snappy in Java | Native Snappy | Native LZ4 |
+|---|---|---|---|
+| `l_comment` | 50 (43%) | 51 | 13 (45%) |
+| A prefix and a random number | 83 (48%) | 71 | 13 (53%) |
+| URLs | 42 (17%) | 25 | 6 (18%) |
+
+The files of tables therefore use `LZ4_RAW`. Trino 483 refuses that codec, so the writer keeps Snappy for files that are
+meant for other engines, such as those of the benchmark generator. Zstandard was not tried.
 
 **A wrong guess.** Gathering the table's statistics cost 292-416 ns per row, nearly as much as encoding. A cache of recent
 values in front of the HyperLogLog sketch should have removed most of that, and left 239-253.

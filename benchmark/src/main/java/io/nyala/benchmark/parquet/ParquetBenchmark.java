@@ -7,6 +7,7 @@ import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.parquet.write.PageCompression;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
@@ -151,7 +152,8 @@ public class ParquetBenchmark {
     }
 
     private void writeFile(int index) throws IOException {
-        try (BatchFileWriter writer = new BatchFileWriter(paths.get(index), List.of("v"), List.of(type))) {
+        try (BatchFileWriter writer =
+                new BatchFileWriter(paths.get(index), List.of("v"), List.of(type), PageCompression.LZ4)) {
             for (Batch batch : batches) {
                 writer.writeBatch(batch);
             }

@@ -10,6 +10,7 @@ import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.BoundsVerifier;
 import io.nyala.parquet.read.ColumnReader;
+import io.nyala.parquet.write.PageCompression;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Files of other writers give the values that DuckDB reads from them, and DuckDB reads ours. */
 class InteroperabilityTest {
@@ -69,11 +71,12 @@ class InteroperabilityTest {
         verifyFile(path, path);
     }
 
-    @Test
-    void duckDbReadsOurFiles() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void duckDbReadsOurFiles(PageCompression compression) throws Exception {
         Path path = directory.resolve("nyala.parquet");
         List<List<Object>> rows = RandomValues.createRows(20_000, 5000, 0.1);
-        TestFiles.writeRows(path, RandomValues.TYPES, rows);
+        TestFiles.writeRows(path, RandomValues.TYPES, rows, compression);
         ParquetInput input = new MemoryInput(Files.readAllBytes(path));
         List<FileColumn.Supported> columns = TestFiles.getSupportedColumns(FooterParser.readFooter(input)).stream()
                 .filter(column -> !column.getType().equals(DataType.INTERVAL))

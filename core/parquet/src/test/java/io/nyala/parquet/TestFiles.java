@@ -6,6 +6,7 @@ import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.parquet.write.PageCompression;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
@@ -20,9 +21,15 @@ final class TestFiles {
     private TestFiles() {}
 
     static WrittenFile writeRows(Path path, List<DataType> types, List<? extends List<?>> rows) throws IOException {
+        return writeRows(path, types, rows, PageCompression.LZ4);
+    }
+
+    static WrittenFile writeRows(
+            Path path, List<DataType> types, List<? extends List<?>> rows, PageCompression compression)
+            throws IOException {
         List<String> names =
                 IntStream.range(0, types.size()).mapToObj(index -> "c" + index).toList();
-        try (BatchFileWriter writer = new BatchFileWriter(path, names, types)) {
+        try (BatchFileWriter writer = new BatchFileWriter(path, names, types, compression)) {
             for (int start = 0; start < rows.size(); start += 3000) {
                 writer.writeBatch(Batch.fromRows(types, rows.subList(start, Math.min(rows.size(), start + 3000))));
             }

@@ -2,6 +2,7 @@ package io.nyala.storage.write;
 
 import io.nyala.metadata.Column;
 import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.parquet.write.PageCompression;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.vector.Batch;
 import java.io.IOException;
@@ -29,7 +30,8 @@ public final class PendingFile {
         writer = new BatchFileWriter(
                 path,
                 columns.stream().map(Column::name).toList(),
-                columns.stream().map(Column::type).toList());
+                columns.stream().map(Column::type).toList(),
+                PageCompression.LZ4);
     }
 
     public Path getPath() {

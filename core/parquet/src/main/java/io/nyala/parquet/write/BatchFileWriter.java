@@ -48,6 +48,7 @@ public final class BatchFileWriter implements Closeable {
 
     private final List<StoredColumn> columns;
     private final List<ColumnBuffer> buffers;
+    private final PageCompression compression;
     private final CRC32C checksum = new CRC32C();
     private final CountingOutput output;
     private final List<RowGroup> rowGroups = new ArrayList<>();
@@ -56,8 +57,15 @@ public final class BatchFileWriter implements Closeable {
     private long bufferedBytes;
     private long rowCount;
 
-    /** Creates or replaces the file at path. There must be at least one column. */
+    /** Writes a file that every Parquet reader can open. */
     public BatchFileWriter(Path path, List<String> columnNames, List<DataType> types) throws IOException {
+        this(path, columnNames, types, PageCompression.SNAPPY);
+    }
+
+    /** Creates or replaces the file at path. There must be at least one column. */
+    public BatchFileWriter(Path path, List<String> columnNames, List<DataType> types, PageCompression compression)
+            throws IOException {
+        this.compression = compression;
         columns = IntStream.range(0, types.size())
                 .mapToObj(index -> FileSchemas.createColumn(columnNames.get(index), types.get(index)))
                 .toList();
@@ -93,7 +101,7 @@ public final class BatchFileWriter implements Closeable {
         RowGroup rowGroup = new RowGroup(new ArrayList<>(), 0, bufferedRowCount).setFile_offset(output.getPosition());
         for (ColumnBuffer buffer : buffers) {
             buffer.sealPage();
-            WrittenChunk chunk = new ChunkWriter(buffer.column, scratch).writeChunk(buffer.pages, output);
+            WrittenChunk chunk = new ChunkWriter(buffer.column, compression, scratch).writeChunk(buffer.pages, output);
             buffer.pages.clear();
             chunks.add(chunk);
             rowGroup.addToColumns(chunk.metadata());

@@ -24,7 +24,6 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
-import org.xerial.snappy.Snappy;
 
 /** Encodes and writes one column chunk. */
 final class ChunkWriter {
@@ -40,13 +39,15 @@ final class ChunkWriter {
     private record EncodedPage(PageHeader header, int start, int rowCount) {}
 
     private final StoredColumn column;
+    private final PageCompression compression;
     private final ByteSink bodies;
     private final List<EncodedPage> encodedPages = new ArrayList<>();
     private final Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
     private byte[] compressedBytes = new byte[0];
 
     /** @param scratch may be reused for the next chunk */
-    ChunkWriter(StoredColumn column, ByteSink scratch) {
+    ChunkWriter(StoredColumn column, PageCompression compression, ByteSink scratch) {
+        this.compression = compression;
         this.column = column;
         bodies = scratch;
         bodies.truncateTo(0);
@@ -159,12 +160,12 @@ final class ChunkWriter {
         int sampleLength = Math.min(sample.header.getUncompressed_page_size(), 64 * 1024);
         double savedBytes = plainBytes * (1 - (double) compressBytes(sample.start, sampleLength) / sampleLength);
         return bodies.size() - savedBytes <= MAX_COMPRESSED_FRACTION * bodies.size()
-                ? CompressionCodec.SNAPPY
+                ? compression.codec
                 : CompressionCodec.UNCOMPRESSED;
     }
 
     private void writePage(EncodedPage page, CompressionCodec codec, CountingOutput output) throws IOException {
-        boolean isCompressed = codec == CompressionCodec.SNAPPY;
+        boolean isCompressed = codec != CompressionCodec.UNCOMPRESSED;
         int length = page.header.getUncompressed_page_size();
         length = isCompressed ? compressBytes(page.start, length) : length;
         byte[] bytes = isCompressed ? compressedBytes : bodies.getBytes();
@@ -176,8 +177,8 @@ final class ChunkWriter {
     }
 
     private int compressBytes(int start, int length) throws IOException {
-        int maxLength = Snappy.maxCompressedLength(length);
+        int maxLength = PageCompression.getMaxCompressedLength(length);
         compressedBytes = compressedBytes.length < maxLength ? new byte[maxLength + maxLength / 8] : compressedBytes;
-        return Snappy.compress(bodies.getBytes(), start, length, compressedBytes, 0);
+        return compression.compressBytes(bodies.getBytes(), start, length, compressedBytes);
     }
 }
