@@ -1,0 +1,59 @@
+# The history checker
+
+## Problem
+
+Each module had fault tests of its own, but nothing compared what real clients saw under overlapping faults with the six
+promises. The checker was written from the promises and the docs, by an author who had written none of the engine.
+
+## Design
+
+- **Every write adds its id to a set that only grows.** A load, an append, a read-modify-write `INSERT OVERWRITE` and an
+  `ADD COLUMN` all fit. Each read also returns `metadata_version()`, so no search for a linearization is needed: sort the
+  reads by version, and require equal sets at equal versions and supersets at later ones. A general linearizability checker
+  was not tried; it would not use the versions, and would not see partial rows.
+- **Each write has the same row count and sum.** The client groups result rows by these two values and stores the ids as
+  ranges, which loses nothing and keeps a read of 1,000 writes to one short line.
+- **Partitions come from a TCP proxy**, which needs no privileges and so runs in CI. Nodes listen on 127.0.0.1 and advertise
+  127.0.0.2, and the proxy learns the initiator from the handshake. Unlike lost packets, a one-way block leaves the other
+  direction flowing for good, which is the harder case for a failure detector. Network namespaces were not tried.
+- **Dispatch records carry a time.** The first version logged only "sent to X". A death and a start are logged by different
+  threads, so the order of lines proves nothing. A start now has the time just before the sender read the view, and a death
+  the time just after the view was published.
+- **A disk is destroyed only if every data file on it is on another worker's disk**, which the injector sees by listing the
+  directories. Asking the cluster would trust the code under test.
+- The constant table first had 24,000 rows. A shuffle of less than 2 MB goes to one node, so no join was repartitioned
+  between workers. It now has 360,000.
+
+## Planted bugs
+
+Each is a patch to a scratch copy of one or two classes, put first on the class path for one run of 15 to 60 s.
+`HistoryTest` keeps a corrupted history for each rule.
+
+| Promise | Patch | Faults | Violations reported |
+|---|---|---|---|
+| P1 | `FragmentScheduler.assignFiles`: a retry skips the files whose first replica is on an avoided worker | 7 kills and restarts | P1 11, P2 3, P6 1. The first: a join of 60,000 rows instead of 360,000 |
+| P2 | `getFencedSnapshot` returns the local snapshot if it has the session's version, without asking the witnesses | 9 partitions and freezes | P2 14 |
+| P3 | The same, and `SessionFence` asks for version 0 | 15 partitions | P3 1 ("version 281 follows version 298"), P2 6 |
+| P4, dispatch | `ReplicaChooser` and `Attempt.sendStart` ignore the dead state | 9 kills | P4 64 |
+| P4, hang | `Attempt` neither watches its connections nor checks the membership | 11 kills | P4 1: a statement ran into the client's timeout of 75 s |
+| P5 | `getFencedSnapshot` fails while no catalog leader is reachable | 3 outages | P5 45 |
+| P6 | `FileResolver.checkFingerprint` accepts every overwrite | 5 freezes | P6 14, P2 86, P3 23 |
+
+The first run with the hang passed: in its 25 s the schedule killed only services. A short run proves little.
+
+## What it found
+
+**A catalog replica whose disk had been full once could stop all writes for good.** Two of the first six runs of several
+minutes hit it. After one failed write Ratis refuses all later ones ("Log already failed") but stays alive, so the supervisor
+never reopened it. When another replica was then restarted, no leader served for the 120 s that the checker waited, with
+two intact replicas up. No data was lost. The state machine now reports `notifyLogFailed`, and the log is reopened. Both seeds then
+passed, and so did a run of 58 full disks and restarts.
+
+**One rule of the checker was wrong, and was changed.** It ended a fault when all nodes served again, and then reported two
+reads with `max_query_attempts = 1` that failed with "it is missing", within 2 s of that. A worker with an empty disk serves
+once its metadata is current, and restores its files meanwhile; an attempt that reads a missing replica fails by design,
+and no read with retries failed. A fault now lasts until `nyala_damaged_replicas` is 0 everywhere, and a worker that needs
+more than 60 s for that is a violation.
+
+Not findings: one run reported 15 late or failed statements while another job had exhausted the machine's memory (load
+average 820), and one ended early because the injector listed a directory that it had just erased.
