@@ -40,3 +40,10 @@ The generator now avoids each of these. The final run used the same seeds as the
 | `count(*) OVER (PARTITION BY k) ... WHERE k = 6 GROUP BY CUBE (v, k)` | PostgreSQL takes `k` as constant and omits the sort, although subtotal rows have NULL. It counted 10 rows where its own `CUBE` output has 11 |
 | A positional window over grouping sets | The generator left the `GROUPING` column out of the total order |
 | A timeout and memory errors with all rules disabled | Without predicate pushdown, a correlated subquery over two 9,000-row tables is a cross product. Four rules now stay on for large tables, and the test counts the remaining memory errors separately, allowing 0.5% |
+
+## Unused seeds
+
+A further run from seed 201 completed 40,000 queries before its time limit. It found no wrong answer, but two queries
+with correlated subqueries over the large tables exceeded the 409 MiB memory limit with all rules on (schemas 206
+and 219). One has a subquery in a LEFT JOIN condition that refers to both sides; the other has a subquery that selects a
+column from two levels further out. PostgreSQL answers each within 500 ms. They are not fixed.
