@@ -48,3 +48,7 @@ meant for other engines, such as those of the benchmark generator. Zstandard was
 
 **A wrong guess.** Gathering the table's statistics cost 292-416 ns per row, nearly as much as encoding. A cache of recent
 values in front of the HyperLogLog sketch should have removed most of that, and left 239-253.
+
+**Still open.** The JMH benchmark ran twice, both times at a load average near 150, and single cells moved by up to 2.7x
+between the runs with no change to their code. One gap showed in both: unique text in a Snappy file takes 1.5-1.6 times
+DuckDB's time. The codec change took our own file of such text from 105 to 68 ns per row.
