@@ -65,9 +65,12 @@ final class GrowthMeasurement {
         this.prefix = "%,d partitions: ".formatted(partitionCount);
     }
 
-    void measureGrowth() throws Exception { measureLoad(); measureRestarts(); }
+    void measureGrowth() throws Exception {
+        measureLoad();
+        measureRestarts();
+    }
 
-private void measureLoad() throws Exception {
+    private void measureLoad() throws Exception {
         CatalogServer.bootstrapStorage(directory.resolve("catalog"), "admin", "none");
         try (NettyTransport catalogTransport = startCatalogTransport();
                 CatalogServer _ = startCatalog(catalogTransport);
@@ -80,14 +83,16 @@ private void measureLoad() throws Exception {
                     "%.1f s".formatted(Figures.getElapsedMillis(startNanos) / 1000));
             measureChanges(worker, largestTableId);
         }
-        }
+    }
 
-private void measureRestarts() throws Exception {
-long baseHeapBytes = measureLiveHeap(); long startNanos = System.nanoTime();
+    private void measureRestarts() throws Exception {
+        long baseHeapBytes = measureLiveHeap();
+        long startNanos = System.nanoTime();
         try (NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("worker"));
                 WorkerMetadataService worker = startWorker(transport)) {
             reportRestart("worker", startNanos, baseHeapBytes);
-            baseHeapBytes = measureLiveHeap(); startNanos = System.nanoTime();
+            baseHeapBytes = measureLiveHeap();
+            startNanos = System.nanoTime();
             try (NettyTransport catalogTransport = startCatalogTransport();
                     CatalogServer _ = startCatalog(catalogTransport)) {
                 MeasuredCluster.waitUntil(worker::isCatalogReachable);
@@ -113,11 +118,13 @@ long baseHeapBytes = measureLiveHeap(); long startNanos = System.nanoTime();
             addPartitions(worker, largestTableId, start, Math.min(PARTITIONS_PER_BULK_COMMIT, largestCount - start));
         }
         try (ExecutorService executor = Executors.newFixedThreadPool(LOADER_COUNT)) {
-            for (Future<CommitResult> load :
-                    executor.invokeAll(IntStream.range(1, TABLE_COUNT)
-                            .<Callable<CommitResult>>mapToObj(index -> () -> addPartitions(
-                                    worker, createTable(worker, "table_" + index), 0, Math.ceilDiv(partitionCount - largestCount, TABLE_COUNT - 1)))
-                            .toList())) {
+            for (Future<CommitResult> load : executor.invokeAll(IntStream.range(1, TABLE_COUNT)
+                    .<Callable<CommitResult>>mapToObj(index -> () -> addPartitions(
+                            worker,
+                            createTable(worker, "table_" + index),
+                            0,
+                            Math.ceilDiv(partitionCount - largestCount, TABLE_COUNT - 1)))
+                    .toList())) {
                 load.get();
             }
         }
@@ -191,9 +198,11 @@ long baseHeapBytes = measureLiveHeap(); long startNanos = System.nanoTime();
                 new MetadataConfig(
                         directory.resolve("worker"),
                         List.of(new NodeAddress(transport.getLocalAddress().host(), catalogPort))),
-                transport, membership);
-worker.setDeletionListener(_ -> {});
-return worker; }
+                transport,
+                membership);
+        worker.setDeletionListener(_ -> {});
+        return worker;
+    }
 
     private static long measureLiveHeap() {
         ManagementFactory.getMemoryMXBean().gc();

@@ -76,11 +76,11 @@ public final class MetadataCommand implements Callable<Integer> {
     private List<String> clusterArguments = new ArrayList<>();
 
     private final Figures figures = new Figures();
-private boolean hasFailed;
+    private boolean hasFailed;
 
     @Override
     public Integer call() throws Exception {
-System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "warn");
+        System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "warn");
         try {
             if (steps.stream().anyMatch(step -> step != Step.GROWTH)) {
                 measureCluster();
@@ -118,11 +118,13 @@ System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "warn");
             }
             MeasuredCluster cluster = new MeasuredCluster(launched, directory.resolve("cluster"));
             for (Step step : steps) {
-                try { runStep(step, cluster, data); } catch (SQLException | ExecutionException | TimeoutException | IOException e) {
-figures.addFigure("Step " + step + " FAILED", e.toString());
-hasFailed = true;
-cluster.startAllNodes();
-}
+                try {
+                    runStep(step, cluster, data);
+                } catch (SQLException | ExecutionException | TimeoutException | IOException e) {
+                    figures.addFigure("Step " + step + " FAILED", e.toString());
+                    hasFailed = true;
+                    cluster.startAllNodes();
+                }
             }
         }
     }

@@ -46,18 +46,21 @@ public final class FreightLoader {
             List<String> urls,
             List<Path> importDirectories,
             Path stagingDirectory,
-            @Nullable Path copyDirectory) throws InterruptedException, ExecutionException, SQLException {
-Set<String> loadedNames = copyDirectory == null ? listLoadedTables(urls.getFirst()) : Set.of();
-FileTrees.deleteTree(stagingDirectory);
+            @Nullable Path copyDirectory)
+            throws InterruptedException, ExecutionException, SQLException {
+        Set<String> loadedNames = copyDirectory == null ? listLoadedTables(urls.getFirst()) : Set.of();
+        FileTrees.deleteTree(stagingDirectory);
         Map<Integer, Path> directories = IntStream.range(0, urls.size())
                 .boxed()
                 .collect(Collectors.toMap(index -> index, importDirectories::get));
         FileGenerator generator = new FileGenerator(urls.size(), directories, stagingDirectory, copyDirectory);
-        for (List<TableSpec> tables : listTables(data).stream().filter(table -> !loadedNames.contains(table.name())).gather(java.util.stream.Gatherers.windowFixed(TABLES_PER_GROUP))
+        for (List<TableSpec> tables : listTables(data).stream()
+                .filter(table -> !loadedNames.contains(table.name()))
+                .gather(java.util.stream.Gatherers.windowFixed(TABLES_PER_GROUP))
                 .toList()) {
             long startNanos = System.nanoTime();
             deleteImportTrees(importDirectories, tables);
-generator.generateTables(tables);
+            generator.generateTables(tables);
             System.out.printf(
                     "Generated %d tables up to %s in %.1f s%n",
                     tables.size(), tables.getLast().name(), (double) (System.nanoTime() - startNanos) / 1e9);
@@ -112,14 +115,16 @@ generator.generateTables(tables);
     }
 
     /** A table is created and imported in one commit, so one that exists is complete. */
-private static Set<String> listLoadedTables(String url) throws SQLException {
-try (Connection connection = BenchmarkCluster.openConnection(url); Statement statement = connection.createStatement()) {
-return Set.copyOf(AnswerChecker.readRows(statement.executeQuery("SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'")));
-}
-}
+    private static Set<String> listLoadedTables(String url) throws SQLException {
+        try (Connection connection = BenchmarkCluster.openConnection(url);
+                Statement statement = connection.createStatement()) {
+            return Set.copyOf(AnswerChecker.readRows(statement.executeQuery(
+                    "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'")));
+        }
+    }
 
-private static void deleteImportTrees(List<Path> importDirectories, List<TableSpec> tables) {
-importDirectories.parallelStream().forEach(directory -> tables.forEach(table -> FileTrees.deleteTree(directory.resolve(table.name()))));
-}
-
+    private static void deleteImportTrees(List<Path> importDirectories, List<TableSpec> tables) {
+        importDirectories.parallelStream()
+                .forEach(directory -> tables.forEach(table -> FileTrees.deleteTree(directory.resolve(table.name()))));
+    }
 }

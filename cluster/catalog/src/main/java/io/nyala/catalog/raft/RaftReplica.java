@@ -52,7 +52,7 @@ final class RaftReplica implements Closeable {
     private static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("nyala-catalog".getBytes(StandardCharsets.UTF_8)));
     private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
-private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
+    private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
 
     private final VotingBarrier barrier;
     private final CatalogStateMachine stateMachine;
@@ -60,7 +60,7 @@ private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
-private long lastLeaderNanos = System.nanoTime();
+    private long lastLeaderNanos = System.nanoTime();
 
     /** The log holds a committed entry that the current leader's log contradicts. */
     static final class DivergedLogException extends IOException {
@@ -132,12 +132,18 @@ private long lastLeaderNanos = System.nanoTime();
 
     /** Updates the barrier. The wall clock serves only as a source of a term that no lost history has used. */
     void compareLogs(List<ReplicaStatus> peerStatuses, boolean acceptsMajority) throws IOException {
-if (division.getInfo().getLeaderId() != null) { lastLeaderNanos = System.nanoTime(); }
-List<ReplicaStatus> statuses = new ArrayList<>(peerStatuses);
-if (acceptsMajority && statuses.size() > 1 && System.nanoTime() - lastLeaderNanos > ELECTION_WAIT_NANOS) {
-// The most advanced replica answers but is not elected, perhaps because its disk is full, so it counts as absent.
-statuses.remove(Collections.max(statuses, Comparator.comparingLong(ReplicaStatus::getLastEntryTerm).thenComparingLong(ReplicaStatus::getLastEntryIndex)));
-}
+        if (division.getInfo().getLeaderId() != null) {
+            lastLeaderNanos = System.nanoTime();
+        }
+        List<ReplicaStatus> statuses = new ArrayList<>(peerStatuses);
+        if (acceptsMajority && statuses.size() > 1 && System.nanoTime() - lastLeaderNanos > ELECTION_WAIT_NANOS) {
+            // The most advanced replica answers but is not elected, perhaps because its disk is full, so it counts as
+            // absent.
+            statuses.remove(Collections.max(
+                    statuses,
+                    Comparator.comparingLong(ReplicaStatus::getLastEntryTerm)
+                            .thenComparingLong(ReplicaStatus::getLastEntryIndex)));
+        }
         barrier.recordStatuses(getLastEntry(), statuses, acceptsMajority, System.currentTimeMillis());
         if (division.getInfo().getCurrentTerm() < barrier.getTerm()) {
             // A vote request is the only way to raise the term of a Ratis server. Nobody counts the answer.

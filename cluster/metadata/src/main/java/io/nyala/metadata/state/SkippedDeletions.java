@@ -27,7 +27,9 @@ public final class SkippedDeletions {
         Map<BlobId, Blob> oldManifests = indexManifests(oldState);
         Map<BlobId, Blob> newManifests = indexManifests(newState);
         AddedFileIds keptFileIds = new AddedFileIds();
-keptFileIds.addManifests(newManifests.values().stream().filter(blob -> !oldManifests.containsKey(blob.getId())).toList());
+        keptFileIds.addManifests(newManifests.values().stream()
+                .filter(blob -> !oldManifests.containsKey(blob.getId()))
+                .toList());
         List<FileDeletion> deletions = new ArrayList<>();
         oldManifests.forEach((blobId, blob) -> {
             if (!newManifests.containsKey(blobId)) {

@@ -23,7 +23,7 @@ final class ArrayGroupIndex implements LongGroupIndex {
     }
 
     @Override
-    public void assignGroups(long[] values, int rowCount, int[] groupIds, int[] missingRows, LongGroups groups) {
+    public void assignGroups(long[] values, int rowCount, int[] groupIds, LongGroups groups) {
         int[] array = entries;
         long base = firstKey;
         int signs = 0;
@@ -32,8 +32,12 @@ final class ArrayGroupIndex implements LongGroupIndex {
             groupIds[row] = group;
             signs |= group;
         }
+        if (signs >= 0) {
+            return;
+        }
+        int[] missingRows = new int[rowCount];
         int missingCount = 0;
-        for (int row = 0; signs < 0 && row < rowCount; row++) {
+        for (int row = 0; row < rowCount; row++) {
             missingRows[missingCount] = row;
             missingCount += groupIds[row] >>> 31;
         }

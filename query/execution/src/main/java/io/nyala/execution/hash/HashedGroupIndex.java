@@ -24,26 +24,23 @@ final class HashedGroupIndex implements LongGroupIndex {
     }
 
     @Override
-    public void assignGroups(long[] values, int rowCount, int[] groupIds, int[] missingRows, LongGroups groups) {
-        long[] table = slots;
+    public void assignGroups(long[] values, int rowCount, int[] groupIds, LongGroups groups) {
         for (int row = 0; row < rowCount; row++) {
-            int slot = getFirstSlot(values[row]);
-            long difference = table[slot] ^ values[row];
-            groupIds[row] = ((int) table[slot + 1] - 1) | (int) ((difference | -difference) >> 63);
-        }
-        int missingCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            missingRows[missingCount] = row;
-            missingCount += groupIds[row] >>> 31;
-        }
-        for (int index = 0; index < missingCount; index++) {
-            int row = missingRows[index];
             int slot = findSlot(values[row]);
-            if (table[slot + 1] == 0) {
-                table[slot] = values[row];
-                table[slot + 1] = groups.addGroup(values[row]) + 1L;
+            if (slots[slot + 1] == 0) {
+                slots[slot] = values[row];
+                slots[slot + 1] = groups.addGroup(values[row]) + 1L;
             }
-            groupIds[row] = (int) table[slot + 1] - 1;
+            groupIds[row] = (int) slots[slot + 1] - 1;
+        }
+    }
+
+    /** Visits the slots in hash order, so that a larger table is written sequentially. */
+    void copyGroups(LongGroupIndex target) {
+        for (int slot = 0; slot < slots.length; slot += 2) {
+            if (slots[slot + 1] != 0) {
+                target.putGroup(slots[slot], (int) slots[slot + 1] - 1);
+            }
         }
     }
 

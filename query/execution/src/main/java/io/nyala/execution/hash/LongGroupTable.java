@@ -28,7 +28,6 @@ final class LongGroupTable implements GroupTable {
     private LongRange keyRange = LongRange.EMPTY;
     private @Nullable LongGroupIndex index;
     private int nullGroup = -1;
-    private int[] missingRows = new int[0];
 
     LongGroupTable(MemoryReservation reservation) {
         this.reservation = reservation;
@@ -73,10 +72,8 @@ final class LongGroupTable implements GroupTable {
         keyRange = keyRange.union(LongRange.of(new LongVector(values, null, rowCount), rowCount));
         groups.reserveGroups(rowCount);
         if (!tryAssignRun(values, rowCount, groupIds)) {
-            if (missingRows.length < rowCount) {
-                missingRows = new int[rowCount];
-            }
-            prepareIndex(rowCount).assignGroups(values, rowCount, groupIds, missingRows, groups);
+
+            prepareIndex(rowCount).assignGroups(values, rowCount, groupIds, groups);
         }
         reserveBytes(0);
     }
@@ -129,6 +126,7 @@ final class LongGroupTable implements GroupTable {
         if (index instanceof HashedGroupIndex hashed && hashed.hasRoom(groups.count + rowCount)) {
             return hashed;
         }
+        LongGroupIndex oldIndex = index;
         if (keyRange.getSize() <= Math.min(maxArraySize, MAX_ARRAY_ENTRY_COUNT)) {
             reserveBytes(keyRange.getSize() * 6);
             index = new ArrayGroupIndex(keyRange);
@@ -136,6 +134,10 @@ final class LongGroupTable implements GroupTable {
             int slotCount = SlotCounts.chooseSlotCount((long) groups.count + rowCount);
             reserveBytes(slotCount * 16L);
             index = new HashedGroupIndex(slotCount);
+        }
+        if (oldIndex instanceof HashedGroupIndex hashed) {
+            hashed.copyGroups(index);
+            return index;
         }
         for (int group = 0; group < groups.count; group++) {
             if (group != nullGroup) {

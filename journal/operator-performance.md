@@ -1,0 +1,73 @@
+# Hash tables, top-N and the remaining gaps
+
+All figures come from a shared 32-core machine with a load average of 100 to 260, so they are CPU times, the best of a
+few runs. Identical code differed by up to 2x between minutes. Only differences that repeated are called gains.
+
+## Grouping by one integer
+
+TPC-H query 18 spent 3.2 s of CPU hashing 60 million keys that arrive sorted, and dense keys were hashed once their range
+outgrew the 262,144 entries of the packed-key cache. The table now picks a lookup per batch.
+
+Nanoseconds per row on one thread, 2 million rows and 200,000 groups, with the old and the new classes in separate JVMs:
+
+| Keys | Hash table only | Adaptive | Lookup |
+|---|---|---|---|
+| Sorted | 12.4, 13.5, 17.4 | 4.1, 4.1, 5.0 | None, while batches are disjoint ascending runs |
+| Dense | 30.6, 30.8 | 24.5, 13.1 | An array |
+
+**A wrong guess:** looking a batch up in a first pass without branches, so that cache misses overlap, was expected to be
+the largest gain. With sparse keys it took 84 and 64 ns against 68 and 56, in a version that also rehashed in group order.
+Both changes were undone for that table; the result was not timed again. The same first pass is still in the general
+group table (190 against 194 ns for strings) and the join build (64 and 59 against 68 and 53), where it gains nothing
+measurable on this machine.
+
+A first comparison showed the new code 1.4 times slower even in a case that had not changed. That difference disappeared
+with one case per JVM and a pre-touched heap, so it was probably page faults.
+
+## Top-N threshold as a runtime filter
+
+For `ORDER BY l_orderkey LIMIT 10` at scale factor 10, statistics now prune 57.8 of 60 million rows. For a key in random
+order the scan emits 52,138 rows instead of 60 million, but CPU time did not fall: these files have one page per column
+and row group, so one passing row decompresses the whole page. Descending order on ascending data was the worst case, with
+38 million rows emitted, so such scans now read the last files first. That change was not timed.
+
+## Collected aggregates
+
+A grouped median took 3.2 times DuckDB's CPU. Replacing boxed lists by encoded batches as its state gained nothing by
+itself (3.3); the profile then showed 65% in walking each group's linked list. With a counting sort it is 2.5, measured at
+scale factor 1.
+
+## Beside DuckDB
+
+Worker CPU divided by DuckDB's CPU for the same query and Parquet files, on four workers with three threads each. Nyala's
+figure includes its exchanges, collector and JIT compiler. The large column precedes the changes above and is one run of
+DuckDB; the small column follows them. Row counts and the first value matched, except the quotient that DuckDB computes in
+floating point.
+
+| Query | Scale factor 1 | Scale factor 10 | What bounds it |
+|---|---|---|---|
+| `regexp_replace` with a character class | 5.2 | 9.6 | RE2/J has no DFA; it is kept for its linear time |
+| Division of decimals | 3.8 | 6.1 | Exact `BigDecimal` quotients with PostgreSQL's scale |
+| Two `count(DISTINCT)` and a sum | 4.0 | 4.3 | The plan triples the rows and groups them by six columns, across an exchange |
+| Casts of numbers to text and back | 3.8 | 2.0 | Not profiled |
+| Grouped median | 2.5 | 3.2 | Every value crosses an exchange |
+| Grouping by nearly unique text | 1.7 | 4.7 | Each string is copied for the exchange, the partition and the table, and again by the collector. Later runs at the large size gave 1.4 to 2.1 |
+| Top three rows per partition | 1.5 | 2.7 | The large figure precedes the rank filter |
+| Grouping by sorted keys | 1.6 | 1.7 | The final step hashes every group again |
+| Grouping by two integers | 1.2 | 1.1 | |
+| Grouping by skewed keys | 1.3 | 1.1 | |
+| Join on a dense key, small and large build | 0.3, 0.4 | 0.4, 0.6 | |
+| Join on two keys, on text, on skewed keys | 0.9, 1.0, 0.7 | 1.2, 1.4, 0.9 | |
+| Sort of numbers, of text, of wide rows | 0.6, 0.4, 0.9 | 0.9, 0.5, 1.5 | |
+| Window: rank, running sum, sliding average | 1.0, 0.6, 0.7 | 0.6, 0.3, 1.1 | |
+| Geometric mean of 46 and of 50 queries | 0.95 | 1.01 | |
+
+On the 22 TPC-H queries at scale factor 10 the workers used 72 s of CPU against DuckDB's 89 s, measured 50 minutes apart.
+Run alternately on the same 12 contended cores, with every answer checked, the geometric means were 773 and 2,236 ms; under
+such load four processes probably get more of the cores than one, so that ratio is not a claim.
+The latest profile of the scan-bound queries had 28% in Snappy, 10% in reading files, 17% in the JIT compiler and 11% in
+runtime filters. A filter over 456,771 of 60 million keys had just missed the limit for a bitmap, so that limit went from
+128 to 512 bits per row; this was not timed by itself.
+
+Not built: packing several wide integer keys into one word for joins, more threads for a nested loop over a small probe
+side (2.5 times DuckDB's elapsed time at half its CPU), and spilling.

@@ -1,0 +1,34 @@
+# Decoding Snappy in Java
+
+## Problem
+
+The first profile of TPC-H at scale factor 10 (four workers, async-profiler, all 22 queries) put 47% of the workers' CPU
+in snappy-java, of which 8.5 points were `memcpy`. The expectation had been hash tables; they took 10%.
+
+The files hold keys and prices as PLAIN 64-bit values. Snappy turns each into a literal of two or three bytes and a copy
+of five or six, so the time goes to parsing tags, not to moving bytes. The chain from one tag to the next is a load and a
+few additions, about 8 cycles. Two tags per value give a floor of about 4 ns per value; memory bandwidth would allow 0.5.
+
+## Options
+
+Nanoseconds per value, best of 40, one thread, 245,760 values of real `lineitem` columns, on a busy machine:
+
+| Decoder | `l_orderkey` | `l_partkey` | `l_extendedprice` | `l_comment` |
+|---|---|---|---|---|
+| snappy-java | 5.8 | 10.0 | 10.0 | 28 |
+| A branch per tag kind, 8-byte copies | 4.1 | 7.6 | 7.3 | 42 |
+| A tag table, 16-byte copies | 4.8 | 6.2 | 6.1 | 23 |
+| No branch between literal and copy | 5.8 | 9.0 | 9.0 | 25 |
+| A short literal and the next tag from one 8-byte load | 4.3 | 4.2 | 4.2 | 28 |
+
+The branch-free variant lost because literals and copies alternate predictably, so the branch cost nothing and removing
+it lengthened the dependency chain. The last variant reads two tags per load, and was chosen.
+
+With every bound checked, in a later run where snappy-java took 6.3, 11.1, 11.5 and 31 ns, it takes 6.6, 4.9, 5.1 and
+32 ns: 2.3 times faster on random numbers, and level on sorted keys and text. It also pins no array during a collection.
+
+## Not measured
+
+The decoder is slower than native code until the JIT compiler has reached it. Its loop returns every 2 KiB so that this
+happens early, but the cost in a cold worker was not measured. The gain on whole queries was not isolated either, because
+plan changes landed in the same build.
