@@ -50,3 +50,9 @@ then went unconfirmed for 12 s. In the same run imports were fsyncing after ever
 virtual threads behind file work, so the share of each cause is unknown; all three were changed together.
 Checkpoints run in the background, at a random log size so that witnesses do not all write at once, and the size grows
 with the root so that total work stays linear.
+
+## Memory
+
+A heap histogram of the growth benchmark showed 785,000 replica set objects for 1,000 sets. Each queued deletion record
+held the editor that made it, and so a whole old version. Records now hold only their manifests. With 12,000 tables and
+2 million partitions a worker's metadata takes 8 MB of heap and 16 B of disk per partition.

@@ -128,8 +128,11 @@ final class OutageMeasurements {
             for (NodeSpec catalog : cluster.catalogs) {
                 cluster.startNode(catalog);
             }
+            long restartNanos = System.nanoTime();
+            MeasuredCluster.waitUntil(() -> timeWrite(writerConnection).startsWith("succeeded"));
             figures.addFigure(
-                    "Write once the catalog is restarted, health service still down", timeWrite(writerConnection));
+                    "First write after the catalog's restart, health service still down",
+                    "%.0f ms".formatted(Figures.getElapsedMillis(restartNanos)));
         } finally {
             cluster.startAllNodes();
         }
