@@ -3,6 +3,7 @@ package io.nyala.optimizer;
 import static io.nyala.optimizer.PlannerFixture.explainQuery;
 import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.EnumSet;
 import java.util.List;
@@ -67,6 +68,14 @@ final class DecorrelationTest {
                         explainQuery(
                                 "SELECT (SELECT id FROM depots WHERE region_id = r.zone ORDER BY random() LIMIT 1) FROM regions r"))
                 .containsSubsequence("partition by zone, row_number", "random()", "Join on ");
+    }
+
+    @Test
+    void refusesACorrelatedCteWhoseReferencesCouldDisagree() {
+        String sql =
+                "SELECT (WITH d AS (SELECT id FROM depots WHERE region_id = r.zone LIMIT 1) SELECT count(*) FROM d a JOIN d b USING (id)) FROM regions r";
+
+        assertThatThrownBy(() -> explainQuery(sql)).hasMessageContaining("cannot be used twice");
     }
 
     @Test

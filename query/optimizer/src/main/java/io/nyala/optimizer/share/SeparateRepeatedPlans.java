@@ -70,12 +70,11 @@ public final class SeparateRepeatedPlans {
         if (PlanProperties.isSelfContained(plan)) {
             return sharedPlans.sharePlan(plan);
         }
-        if (isLarge || PlanProperties.isVolatile(plan)) {
-            throw new NyalaException(
-                    isLarge ? SqlState.STATEMENT_TOO_COMPLEX : SqlState.FEATURE_NOT_SUPPORTED,
-                    "a WITH query that refers to an outer query cannot be used twice if it is "
-                            + (isLarge ? "larger than " + MAX_COPIED_NODE_COUNT + " operators" : "volatile"));
-        }
-        return plan;
+        throw new NyalaException(
+                isLarge ? SqlState.STATEMENT_TOO_COMPLEX : SqlState.FEATURE_NOT_SUPPORTED,
+                "a WITH query that refers to an outer query cannot be used twice if it "
+                        + (isLarge
+                                ? "is larger than " + MAX_COPIED_NODE_COUNT + " operators"
+                                : "is volatile or depends on row order"));
     }
 }
