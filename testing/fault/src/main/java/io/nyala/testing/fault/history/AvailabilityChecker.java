@@ -25,7 +25,7 @@ final class AvailabilityChecker {
     List<Violation> findViolations() {
         for (Read read : history.getEvents(Read.class)) {
             checkDuration(read.call(), read.maxAttemptCount(), 0);
-            if (read.call().error() != null) {
+            if (read.call().error() != null && !isExplainedByRestoration(read)) {
                 checkFailedRead(read);
             }
         }
@@ -72,6 +72,19 @@ final class AvailabilityChecker {
                     read.call(),
                     "a read failed with %s during %s".formatted(read.call().error(), overlapping)));
         }
+    }
+
+    /** A missing replica fails one attempt, so only a read without retries may report it. */
+    private boolean isExplainedByRestoration(Read read) {
+        Call call = read.call();
+        String error = String.valueOf(call.error());
+        return read.maxAttemptCount() == 1
+                && error.startsWith("XX001")
+                && error.contains("is missing")
+                && history.getEvents(Event.Restoration.class).stream()
+                        .anyMatch(restoration -> error.contains("on worker " + restoration.worker() + ":")
+                                && call.startMillis() <= restoration.endMillis()
+                                && call.endMillis() >= restoration.startMillis());
     }
 
     private List<Fault> findFaults(Call call) {

@@ -49,6 +49,7 @@ final class FaultInjector {
     boolean runRound(List<PlannedFault> faults) throws InterruptedException {
         List<Callable<Boolean>> tasks = new ArrayList<>();
         faults.forEach(fault -> tasks.add(() -> applyFault(fault)));
+        long endMillis = -1;
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             for (Future<Boolean> future : executor.invokeAll(tasks)) {
                 future.get();
@@ -56,11 +57,8 @@ final class FaultInjector {
             reportExitedNodes(faults);
             nodes.startAllNodes();
             Thread.sleep(RECOVERY_MARGIN);
-            for (String name : nodes.getWorkerNames()) {
-                Await.waitUntil(
-                        name + " has restored its replicas",
-                        () -> nodes.readMetric(name, "nyala_damaged_replicas") == 0);
-            }
+            endMillis = history.getElapsedMillis();
+            awaitRestoration(endMillis);
             return true;
         } catch (ExecutionException | NyalaException | AssertionError e) {
             history.appendEvent(new Event.Incident("P6", "no recovery from " + faults + ": " + e.getMessage()));
@@ -72,9 +70,24 @@ final class FaultInjector {
                         fault.plan.role(),
                         fault.plan.nodes(),
                         fault.startMillis,
-                        history.getElapsedMillis()));
+                        endMillis < 0 ? history.getElapsedMillis() : endMillis));
             }
             appliedFaults.clear();
+        }
+    }
+
+    /** All workers share one deadline. */
+    private void awaitRestoration(long startMillis) {
+        Await.waitUntil(
+                "every worker has restored its replicas",
+                () -> nodes.getWorkerNames().stream()
+                        .allMatch(name -> nodes.readMetric(name, "nyala_damaged_replicas") == 0));
+        for (AppliedFault fault : appliedFaults) {
+            if (fault.plan.role().equals("worker")
+                    && (fault.kind == FaultKind.OLD_DISK || fault.kind == FaultKind.EMPTY_DISK)) {
+                history.appendEvent(
+                        new Event.Restoration(fault.plan.nodes().getFirst(), startMillis, history.getElapsedMillis()));
+            }
         }
     }
 

@@ -101,6 +101,21 @@ class HistoryTest {
     }
 
     @Test
+    void restorationExcusesOnlyAMissingFileInAReadWithoutRetries() {
+        Event restoration = new Event.Restoration(COORDINATOR, 1000, 90_000);
+        String missing = "XX001 cannot read data file 1.parquet on worker " + COORDINATOR + ": the file is missing";
+        Write failedWrite =
+                new Write(new Call(WRITER, COORDINATOR, 2000, 2010, missing), WriteKind.LOAD, 2, true, Outcome.FAILED);
+
+        assertThat(findPromises(restoration, createFailedRead(1, 10, missing))).isEmpty();
+        assertThat(findPromises(restoration, createFailedRead(3, 10, missing))).containsExactly("P6");
+        assertThat(findPromises(restoration, createFailedRead(1, 10))).containsExactly("P6");
+        assertThat(findPromises(restoration, createFailedRead(1, 15_001, missing)))
+                .containsExactly("P4");
+        assertThat(findPromises(restoration, failedWrite)).containsExactly("P6");
+    }
+
+    @Test
     void lostWriteViolatesP2AndP6() {
         assertThat(findPromises(createWrite(2, false, Outcome.ACKNOWLEDGED))).containsExactly("P2", "P6");
     }
@@ -145,7 +160,11 @@ class HistoryTest {
     }
 
     private static Read createFailedRead(int maxAttemptCount, long durationMillis) {
-        Call call = new Call(READER, COORDINATOR, 2000, 2000 + durationMillis, "08006 connection failure");
+        return createFailedRead(maxAttemptCount, durationMillis, "08006 connection failure");
+    }
+
+    private static Read createFailedRead(int maxAttemptCount, long durationMillis, String error) {
+        Call call = new Call(READER, COORDINATOR, 2000, 2000 + durationMillis, error);
         return new Read(call, List.of(Probe.FACT_SCAN), maxAttemptCount, false, -1, List.of());
     }
 
