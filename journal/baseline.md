@@ -22,6 +22,10 @@ EPYC virtual machine that other work kept at a load average of 25 to 90. 10,965 
 
 The writes' tails are their first, cold executions. All 22 TPC-H queries matched DuckDB at scale factor 1 on four workers.
 
+The same command on commit `5b4df6f`, with the AOT cache, gave a p99 of 34 ms in the first minute. Its measured 120 s gave
+126 ms, with no error or wrong answer, while other work raised the load average to 135. The two runs did not alternate on a
+quiet machine, so they show no steady-state gain or loss.
+
 ## How answers are checked
 
 DuckDB cannot check the full scale on one machine: a two-minute run scans some 30 billion rows of 90 GB of files. So every

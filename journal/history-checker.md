@@ -52,8 +52,13 @@ passed, and so did a run of 58 full disks and restarts.
 **One rule of the checker was wrong, and was changed.** It ended a fault when all nodes served again, and then reported two
 reads with `max_query_attempts = 1` that failed with "it is missing", within 2 s of that. A worker with an empty disk serves
 once its metadata is current, and restores its files meanwhile; an attempt that reads a missing replica fails by design,
-and no read with retries failed. A fault now lasts until `nyala_damaged_replicas` is 0 everywhere, and a worker that needs
-more than 60 s for that is a violation.
+and no read with retries failed. This reads "catches up before it answers" as being about metadata, not files.
+
+The first replacement made every fault of a round last until `nyala_damaged_replicas` was 0 everywhere, and 1,037 faults
+passed under it. A separate review rejected it: the longer intervals also excused failed reads with retries, failed writes
+and missed deadlines. Faults now end where they did before. A separate interval records the restoration of a worker with an
+old or empty disk, with one 60 s deadline, and excuses only a read without retries that names a missing file on that
+worker. Seeds 21, 51-54 and 61-66 were run again under that rule: 517 faults, no violation.
 
 Not findings: one run reported 15 late or failed statements while another job had exhausted the machine's memory (load
 average 820), and one ended early because the injector listed a directory that it had just erased.
