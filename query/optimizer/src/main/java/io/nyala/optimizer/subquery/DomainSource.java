@@ -2,8 +2,10 @@ package io.nyala.optimizer.subquery;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -18,6 +20,7 @@ import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Builds the domain of a subquery: the distinct values, or a superset of them, of the outer columns that it uses. */
 final class DomainSource {
@@ -31,7 +34,8 @@ final class DomainSource {
         this.columns = new ArrayList<>(Correlation.findReferences(subquery, Plans.getOutputSet(outer)));
         this.sharedPlans = sharedPlans;
         this.allocator = allocator;
-        if (PlanProperties.isVolatile(subquery)) {
+        if (PlanProperties.isVolatile(subquery)
+                || (exposesRepresentation(subquery) && PlanProperties.isSelfContained(outer))) {
             // Outer rows with equal values must get independent results, so each is a domain value of its own.
             if (!PlanProperties.isSelfContained(outer)) {
                 throw new NyalaException(
@@ -41,6 +45,33 @@ final class DomainSource {
             columns.add(allocator.allocateColumn("row_number", DataType.BIGINT));
             this.outer = Plans.numberRows(outer, List.of(), List.of(), columns.getLast());
         }
+    }
+
+    /** Whether the result may differ between equal outer values, such as 1.0 and 1.00, or 1 day and 24 hours. */
+    private boolean exposesRepresentation(PlanNode subquery) {
+        Predicate<Expression> isAmbiguous = operand ->
+                operand instanceof Column column && columns.contains(column) && hasEqualRepresentations(column.type());
+        Predicate<Expression> usesValue = root -> computesWith(root, isAmbiguous);
+        return PlanTraversal.containsNode(
+                subquery,
+                node -> NodeExpressions.containsExpression(node, usesValue)
+                        || (node instanceof Project project
+                                && project.expressions().stream()
+                                        .anyMatch(value -> isAmbiguous.test(value)
+                                                && !project.outputs().contains(value))));
+    }
+
+    private static boolean computesWith(Expression expression, Predicate<Expression> isOperand) {
+        return expression.getChildren().stream()
+                .anyMatch(child -> (isOperand.test(child) && !(expression instanceof Expression.Condition))
+                        || computesWith(child, isOperand));
+    }
+
+    private static boolean hasEqualRepresentations(DataType type) {
+        return type.equals(DataType.NUMERIC)
+                || type.equals(DataType.INTERVAL)
+                || type.kind().isFloatingPoint()
+                || type.children().stream().anyMatch(DomainSource::hasEqualRepresentations);
     }
 
     List<Column> getColumns() {
