@@ -41,6 +41,10 @@ public final class ExecutionEngine implements AutoCloseable {
         return config.memoryLimitBytes();
     }
 
+    public MemoryPool getMemoryPool() {
+        return memoryPool;
+    }
+
     public long getReservedBytes() {
         return memoryPool.getReservedBytes();
     }

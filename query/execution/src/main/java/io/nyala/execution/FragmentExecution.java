@@ -47,8 +47,8 @@ final class FragmentExecution {
             QueryMemory memory,
             SharedResults sharedResults,
             EvaluationContext context) {
-        EvaluationContext monitoredContext =
-                context.withMonitor(new FragmentMonitor(group, group.registerResource(memory.createReservation())));
+        EvaluationContext monitoredContext = context.withMonitor(
+                new FragmentMonitor(group, group.registerResource(memory.createReservation("an expression"))));
         CompletableFuture<Void> outputFuture = PipelineCompiler.scheduleFragment(
                 new FragmentEnvironment(
                         assignment,

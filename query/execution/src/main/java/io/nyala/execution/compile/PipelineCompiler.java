@@ -95,12 +95,18 @@ public final class PipelineCompiler {
     }
 
     NodeContext createContext(PlanNode node) {
-        return new NodeContext(group, environment.memory(), environment.evaluationContext(), getStatistics(node));
+        return new NodeContext(
+                node.getClass().getSimpleName(),
+                group,
+                environment.memory(),
+                environment.evaluationContext(),
+                getStatistics(node));
     }
 
     /** Returns the context of a step that is not a plan node, and so has no place in the statistics. */
     NodeContext createUnreportedContext() {
-        return new NodeContext(group, environment.memory(), environment.evaluationContext(), new NodeStatistics());
+        return new NodeContext(
+                "a row buffer", group, environment.memory(), environment.evaluationContext(), new NodeStatistics());
     }
 
     NodeStatistics getStatistics(PlanNode node) {

@@ -2,93 +2,315 @@ package io.nyala.execution.memory;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The memory that the queries of one worker share. When it is exhausted, the largest query fails. Thread-safe. */
+/**
+ * The memory that the queries of one worker share. Thread-safe.
+ *
+ * <p>When it fills up, the largest revocable reservations are revoked, and their writers wait for that. A revocation
+ * needs only the local disk, so this wait cannot be part of a deadlock. Memory that is not revocable is pinned. A query
+ * fails only if pinned memory alone exceeds a limit.
+ */
 public final class MemoryPool {
-    private final long limitBytes;
+    static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
+
+    private final MemoryAccount account;
     private final Set<QueryMemory> queries = new HashSet<>();
-    private long reservedBytes;
+    private final Set<QueryMemory> throttledQueries = new HashSet<>();
+    private final Deque<Waiter> waiters = new ArrayDeque<>();
+    private volatile boolean isUnderPressure;
+
+    private record Waiter(MemoryReservation reservation, long byteCount, CompletableFuture<Void> future) {}
 
     public MemoryPool(long limitBytes) {
-        this.limitBytes = limitBytes;
-    }
-
-    /** @param failureHandler stops the query when another query needs its memory; must not block */
-    public QueryMemory registerQuery(long queryLimitBytes, Consumer<NyalaException> failureHandler) {
-        return new QueryMemory(this, Math.min(queryLimitBytes, limitBytes), failureHandler);
-    }
-
-    public synchronized long getReservedBytes() {
-        return reservedBytes;
-    }
-
-    void changeReservation(QueryMemory query, long deltaBytes) {
-        QueryMemory victim;
-        synchronized (this) {
-            if (query.isClosed) {
-                return;
-            }
-            if (deltaBytes > 0 && query.isEvicted) {
-                throw createPoolError();
-            }
-            if (deltaBytes > query.limitBytes - query.reservedBytes) {
-                throw createError("the query needs more than its limit of %d MiB on one worker", query.limitBytes);
-            }
-            victim = deltaBytes > limitBytes - reservedBytes ? chooseVictim(query, deltaBytes) : null;
-            queries.add(query);
-            reservedBytes += deltaBytes;
-            query.reservedBytes += deltaBytes;
-            query.peakBytes = Math.max(query.peakBytes, query.reservedBytes);
-        }
-        if (victim != null) {
-            victim.failureHandler.accept(createPoolError());
-        }
-    }
-
-    synchronized void releaseQuery(QueryMemory query) {
-        queries.remove(query);
-        reservedBytes -= query.reservedBytes;
-        query.reservedBytes = 0;
-        query.isClosed = true;
+        account = new MemoryAccount(limitBytes);
     }
 
     /**
-     * Returns the query to fail, or null if queries that are already stopping will free enough. Until they have, the
-     * pool may exceed its limit by at most a quarter.
+     * Opens the account of a query, or of any other user of memory.
+     *
+     * @param failureHandler stops the query if a revocation fails, or another query needs its pinned memory; must not
+     *     block
      */
-    private @Nullable QueryMemory chooseVictim(QueryMemory requester, long deltaBytes) {
-        long excessBytes = reservedBytes + deltaBytes - limitBytes;
-        if (excessBytes > limitBytes / 4) {
-            throw createPoolError();
+    public QueryMemory registerQuery(long queryLimitBytes, Consumer<NyalaException> failureHandler) {
+        return new QueryMemory(this, Math.min(queryLimitBytes, account.limitBytes), failureHandler);
+    }
+
+    public long getLimitBytes() {
+        return account.limitBytes;
+    }
+
+    public synchronized long getReservedBytes() {
+        return account.reservedBytes;
+    }
+
+    /** Returns the reserved bytes that cannot be revoked. */
+    public synchronized long getPinnedBytes() {
+        return account.getPinnedBytes();
+    }
+
+    /** Whether so much is pinned that working sets get only their minimum, and buffers should shrink. */
+    public boolean isUnderPressure() {
+        return isUnderPressure;
+    }
+
+    /** Charges the current size of reservation. Throws OUT_OF_MEMORY if it is pinned and exceeds a limit. */
+    void updateCharge(MemoryReservation reservation) {
+        changeAccounts(reservation.query, actions -> {
+            long deltaBytes = reservation.computeCharge() - reservation.chargedBytes;
+            if (deltaBytes > 0 && reservation.revoker == null) {
+                checkPinnedGrowth(reservation, deltaBytes, actions);
+            }
+            chargeReservation(reservation);
+        });
+    }
+
+    /** Sets the floor of reservation to maxBytes, or to as much as is grantable if that is at least minBytes. */
+    void grantBytes(MemoryReservation reservation, long minBytes, long maxBytes) {
+        changeAccounts(reservation.query, _ -> {
+            long grantableBytes = reservation.chargedBytes
+                    + Math.min(account.getGrantableBytes(), reservation.query.account.getGrantableBytes());
+            if (grantableBytes >= minBytes) {
+                reservation.floorBytes = Math.min(grantableBytes, maxBytes);
+                chargeReservation(reservation);
+            }
+        });
+    }
+
+    CompletableFuture<Void> enqueueWaiter(MemoryReservation reservation, long byteCount) {
+        Waiter waiter = new Waiter(reservation, byteCount, new CompletableFuture<>());
+        if (byteCount > reservation.query.account.limitBytes) {
+            return CompletableFuture.failedFuture(createQueryLimitError(reservation));
         }
-        QueryMemory largest = null;
-        for (QueryMemory query : queries) {
-            if (query.isEvicted) {
-                excessBytes -= query.reservedBytes;
-            } else if (largest == null || query.reservedBytes > largest.reservedBytes) {
-                largest = query;
+        if (!changeAccounts(reservation.query, _ -> waiters.add(waiter))) {
+            waiter.future.cancel(false);
+        }
+        waiter.future.exceptionally(_ -> {
+            changeAccounts(reservation.query, _ -> waiters.remove(waiter));
+            return null;
+        });
+        return waiter.future;
+    }
+
+    void pinReservation(MemoryReservation reservation) {
+        changeAccounts(reservation.query, _ -> {
+            addCharge(reservation, -reservation.chargedBytes);
+            reservation.query.revocableReservations.remove(reservation);
+            reservation.revoker = null;
+            reservation.isRevoking = false;
+            chargeReservation(reservation);
+        });
+    }
+
+    synchronized CompletableFuture<Void> getRevocationFuture(QueryMemory query) {
+        if (!isThrottled(query)) {
+            return READY;
+        }
+        if (throttledQueries.add(query)) {
+            query.revocationFuture = new CompletableFuture<>();
+        }
+        return query.revocationFuture;
+    }
+
+    void releaseQuery(QueryMemory query) {
+        changeAccounts(query, actions -> {
+            queries.remove(query);
+            account.reservedBytes -= query.account.reservedBytes;
+            account.revocableBytes -= query.account.revocableBytes;
+            account.revokingBytes -= query.account.revokingBytes;
+            query.revocableReservations.clear();
+            query.isClosed = true;
+            for (Waiter waiter : List.copyOf(waiters)) {
+                if (waiter.reservation.query == query) {
+                    waiters.remove(waiter);
+                    actions.add(() -> waiter.future.cancel(false));
+                }
+            }
+        });
+    }
+
+    /**
+     * Applies change under the monitor, and reacts to the new counts. Callbacks run after the monitor is released.
+     * Returns false, and does nothing, if query is closed.
+     */
+    private boolean changeAccounts(QueryMemory query, Consumer<List<Runnable>> change) {
+        List<Runnable> actions = new ArrayList<>(0);
+        synchronized (this) {
+            if (query.isClosed) {
+                return false;
+            }
+            change.accept(actions);
+            admitWaiters(actions);
+            startRevocations(List.of(query), query.account.getBytesToRevoke(0), actions);
+            startRevocations(
+                    queries, account.getBytesToRevoke(waiters.isEmpty() ? 0 : waiters.element().byteCount), actions);
+            wakeThrottledQueries(actions);
+            isUnderPressure = account.getGrantableBytes() < 0;
+            query.exceedsGrantLimit = query.account.getGrantableBytes() < 0;
+        }
+        actions.forEach(Runnable::run);
+        return true;
+    }
+
+    private void chargeReservation(MemoryReservation reservation) {
+        QueryMemory query = reservation.query;
+        addCharge(reservation, reservation.computeCharge() - reservation.chargedBytes);
+        queries.add(query);
+        query.peakBytes = Math.max(query.peakBytes, query.account.reservedBytes);
+        if (reservation.revoker == null) {
+            query.recordPinnedCharge(reservation);
+        } else if (reservation.chargedBytes > 0) {
+            query.revocableReservations.add(reservation);
+        } else {
+            query.revocableReservations.remove(reservation);
+        }
+    }
+
+    private void addCharge(MemoryReservation reservation, long deltaBytes) {
+        reservation.chargedBytes += deltaBytes;
+        for (MemoryAccount target : List.of(account, reservation.query.account)) {
+            target.reservedBytes += deltaBytes;
+            target.revocableBytes += reservation.revoker == null ? 0 : deltaBytes;
+            target.revokingBytes += reservation.isRevoking ? deltaBytes : 0;
+        }
+    }
+
+    private void setRevoking(MemoryReservation reservation, boolean isRevoking) {
+        long chargedBytes = reservation.chargedBytes;
+        addCharge(reservation, -chargedBytes);
+        reservation.isRevoking = isRevoking;
+        addCharge(reservation, chargedBytes);
+    }
+
+    /** Admits waiters in arrival order. One that exceeds the grant limit is admitted once little else is pinned. */
+    private void admitWaiters(List<Runnable> actions) {
+        while (!waiters.isEmpty()) {
+            Waiter waiter = waiters.element();
+            long deltaBytes = waiter.byteCount - waiter.reservation.chargedBytes;
+            boolean isGrantable = deltaBytes <= account.getGrantableBytes()
+                    || account.getPinnedBytes() - waiter.reservation.chargedBytes <= account.limitBytes / 8;
+            if (!isGrantable || deltaBytes > account.limitBytes - account.reservedBytes) {
+                return;
+            }
+            waiters.remove();
+            waiter.reservation.floorBytes = waiter.byteCount;
+            chargeReservation(waiter.reservation);
+            actions.add(() -> {
+                if (!waiter.future.complete(null)) {
+                    waiter.reservation.releaseUnusedBytes();
+                }
+            });
+        }
+    }
+
+    private void startRevocations(Collection<QueryMemory> holders, long byteCount, List<Runnable> actions) {
+        if (byteCount <= 0) {
+            return;
+        }
+        List<MemoryReservation> candidates = holders.stream()
+                .flatMap(holder -> holder.revocableReservations.stream())
+                .filter(reservation -> !reservation.isRevoking)
+                .sorted(Comparator.comparingLong(reservation -> -reservation.chargedBytes))
+                .toList();
+        long remainingBytes = byteCount;
+        for (MemoryReservation reservation : candidates) {
+            Revoker revoker = reservation.revoker;
+            if (remainingBytes > 0 && revoker != null) {
+                remainingBytes -= reservation.chargedBytes;
+                setRevoking(reservation, true);
+                actions.add(() -> revoker.revokeMemory().whenComplete((_, error) -> endRevocation(reservation, error)));
+            }
+        }
+    }
+
+    /** After an error the reservation still counts as being revoked, since the end of its query releases it. */
+    private void endRevocation(MemoryReservation reservation, @Nullable Throwable error) {
+        if (error == null) {
+            changeAccounts(reservation.query, _ -> setRevoking(reservation, false));
+        } else {
+            reservation.query.failureHandler.accept(NyalaException.from(error));
+        }
+    }
+
+    private boolean isThrottled(QueryMemory query) {
+        return !query.isClosed && (account.awaitsRevocation() || query.account.awaitsRevocation());
+    }
+
+    private void wakeThrottledQueries(List<Runnable> actions) {
+        for (QueryMemory query : List.copyOf(throttledQueries)) {
+            if (!isThrottled(query)) {
+                throttledQueries.remove(query);
+                CompletableFuture<Void> future = query.revocationFuture;
+                actions.add(() -> future.complete(null));
+            }
+        }
+    }
+
+    /**
+     * Throws unless requester may pin deltaBytes more. If the pool is full of pinned memory, the query that has pinned
+     * the most fails. Until it has stopped, the pool may exceed its limit by at most a quarter.
+     */
+    private void checkPinnedGrowth(MemoryReservation requester, long deltaBytes, List<Runnable> actions) {
+        QueryMemory query = requester.query;
+        if (deltaBytes > query.account.limitBytes - query.account.getPinnedBytes()) {
+            throw createQueryLimitError(requester);
+        }
+        long excessBytes = account.getPinnedBytes() + deltaBytes - account.limitBytes;
+        if (query.isEvicted || excessBytes > account.limitBytes / 4) {
+            throw createPoolError(requester.ownerName);
+        }
+        if (excessBytes <= 0) {
+            return;
+        }
+        QueryMemory largest = query;
+        long largestBytes = query.account.getPinnedBytes() + deltaBytes;
+        for (QueryMemory other : queries) {
+            if (other.isEvicted) {
+                excessBytes -= other.account.getPinnedBytes();
+            } else if (other.account.getPinnedBytes() >= largestBytes) {
+                largest = other;
+                largestBytes = other.account.getPinnedBytes();
             }
         }
         if (excessBytes <= 0) {
-            return null;
-        }
-        if (largest == null || largest.reservedBytes < requester.reservedBytes + deltaBytes) {
-            requester.isEvicted = true;
-            throw createPoolError();
+            return;
         }
         largest.isEvicted = true;
-        return largest;
+        if (largest == query) {
+            throw createPoolError(requester.ownerName);
+        }
+        Consumer<NyalaException> failureHandler = largest.failureHandler;
+        NyalaException error = createPoolError(largest.getLargestOwnerName());
+        actions.add(() -> failureHandler.accept(error));
     }
 
-    private NyalaException createPoolError() {
-        return createError("the queries on one worker need more than %d MiB, and this is the largest", limitBytes);
+    private static NyalaException createQueryLimitError(MemoryReservation reservation) {
+        return createError(
+                reservation.ownerName,
+                "the query needs more than its limit of %d MiB on one worker for data that cannot be spilled",
+                reservation.query.account.limitBytes);
     }
 
-    private static NyalaException createError(String reasonFormat, long byteCount) {
-        return new NyalaException(SqlState.OUT_OF_MEMORY, "out of memory: " + reasonFormat.formatted(byteCount >> 20));
+    private NyalaException createPoolError(String ownerName) {
+        return createError(
+                ownerName,
+                "the queries on one worker need more than %d MiB for data that cannot be spilled, and this is the largest",
+                account.limitBytes);
+    }
+
+    private static NyalaException createError(String ownerName, String reasonFormat, long byteCount) {
+        return new NyalaException(
+                SqlState.OUT_OF_MEMORY,
+                "out of memory in " + ownerName + ": " + reasonFormat.formatted(byteCount >> 20));
     }
 }

@@ -1,33 +1,51 @@
 package io.nyala.execution.memory;
 
 import io.nyala.common.NyalaException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The heap bytes that one data structure retains. Reserve before a large allocation. Thread-safe. */
+/**
+ * The heap bytes that one data structure retains. Reserve before a large allocation. Thread-safe.
+ *
+ * <p>The pool is charged the size or the floor, whichever is greater. The floor is memory that has been granted in
+ * advance, by tryReserve, reserveUpTo or reserveWhenAvailable. Those three are not for child reservations.
+ */
 public final class MemoryReservation implements AutoCloseable {
     /** The pool's lock is taken only when a reservation crosses a multiple of this size. */
     private static final long GRANULE_BYTES = 32 * 1024;
 
-    private final QueryMemory query;
+    final QueryMemory query;
+    final String ownerName;
+
+    // The pool's monitor guards these four fields.
+    @Nullable
+    Revoker revoker;
+
+    boolean isRevoking;
+    long chargedBytes;
+    volatile long floorBytes;
+
     private final @Nullable MemoryReservation parent;
     private final AtomicLong usedBytes = new AtomicLong();
 
-    MemoryReservation(QueryMemory query) {
-        this(query, null);
-    }
-
-    private MemoryReservation(QueryMemory query, @Nullable MemoryReservation parent) {
+    MemoryReservation(
+            QueryMemory query, String ownerName, @Nullable MemoryReservation parent, @Nullable Revoker revoker) {
         this.query = query;
+        this.ownerName = ownerName;
         this.parent = parent;
+        this.revoker = revoker;
     }
 
     /** Returns a reservation for a part of this structure. Its size is included in this one's, and is released with it. */
     public MemoryReservation createChild() {
-        return new MemoryReservation(query, this);
+        return new MemoryReservation(query, ownerName, this, null);
     }
 
-    /** Sets the size. Throws OUT_OF_MEMORY, and keeps the old size, if the query or the worker is at its limit. */
+    /**
+     * Sets the size, without waiting. Throws OUT_OF_MEMORY, and keeps the old size, if this reservation is not revocable
+     * and the pinned memory of the query or the worker is at its limit.
+     */
     public void setBytes(long byteCount) {
         updatePool(usedBytes.getAndSet(byteCount), byteCount);
     }
@@ -42,18 +60,62 @@ public final class MemoryReservation implements AutoCloseable {
         return usedBytes.get();
     }
 
+    /**
+     * Raises the floor to byteCount and returns true, unless too much is pinned. The grant may revoke other
+     * reservations, so wait for QueryMemory.getRevocationFuture before a large allocation.
+     */
+    public boolean tryReserve(long byteCount) {
+        query.pool.grantBytes(this, byteCount, byteCount);
+        return floorBytes >= byteCount;
+    }
+
+    /** Like tryReserve, for as much of maxBytes as is available. Returns the new floor, which may be 0. */
+    public long reserveUpTo(long maxBytes) {
+        query.pool.grantBytes(this, 0, maxBytes);
+        return floorBytes;
+    }
+
+    /**
+     * Raises the floor to byteCount once that is available, in arrival order, and revokes other reservations for it.
+     * Cancel the future to stop waiting. Its callbacks run on the thread that has released memory, and must not block.
+     *
+     * <p>This can wait for the end of other queries. To exclude deadlocks, call it only before the work starts, while
+     * the caller holds nothing, here or on another worker, that a running query needs.
+     */
+    public CompletableFuture<Void> reserveWhenAvailable(long byteCount) {
+        return query.pool.enqueueWaiter(this, byteCount);
+    }
+
+    /** Lowers the floor to 0. */
+    public void releaseUnusedBytes() {
+        if (floorBytes > 0) {
+            floorBytes = 0;
+            query.pool.updateCharge(this);
+        }
+    }
+
+    /** Ends revocability. A revocation that has already started is still delivered to the Revoker. */
+    public void pinBytes() {
+        query.pool.pinReservation(this);
+    }
+
     @Override
     public void close() {
         setBytes(0);
+        releaseUnusedBytes();
+    }
+
+    /** The size is negative if a child has been closed after its parent. */
+    long computeCharge() {
+        return Math.max(floorBytes, usedBytes.get() / GRANULE_BYTES * GRANULE_BYTES);
     }
 
     private void updatePool(long oldBytes, long newBytes) {
-        long deltaBytes = (newBytes / GRANULE_BYTES - oldBytes / GRANULE_BYTES) * GRANULE_BYTES;
         try {
             if (parent != null) {
                 parent.addBytes(newBytes - oldBytes);
-            } else if (deltaBytes != 0) {
-                query.pool.changeReservation(query, deltaBytes);
+            } else if (newBytes / GRANULE_BYTES != oldBytes / GRANULE_BYTES) {
+                query.pool.updateCharge(this);
             }
         } catch (NyalaException e) {
             usedBytes.addAndGet(oldBytes - newBytes);

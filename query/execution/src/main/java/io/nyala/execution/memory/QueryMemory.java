@@ -1,30 +1,58 @@
 package io.nyala.execution.memory;
 
 import io.nyala.common.NyalaException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One query's account in a MemoryPool, whose monitor guards the mutable fields. */
 public final class QueryMemory implements AutoCloseable {
     final MemoryPool pool;
-    final long limitBytes;
+    final MemoryAccount account;
     final Consumer<NyalaException> failureHandler;
-    long reservedBytes;
+    final Set<MemoryReservation> revocableReservations = new HashSet<>();
+    CompletableFuture<Void> revocationFuture = MemoryPool.READY;
     long peakBytes;
     boolean isEvicted;
     boolean isClosed;
+    volatile boolean exceedsGrantLimit;
+    private @Nullable MemoryReservation largestPinnedReservation;
 
     QueryMemory(MemoryPool pool, long limitBytes, Consumer<NyalaException> failureHandler) {
         this.pool = pool;
-        this.limitBytes = limitBytes;
+        this.account = new MemoryAccount(limitBytes);
         this.failureHandler = failureHandler;
     }
 
-    public MemoryReservation createReservation() {
-        return new MemoryReservation(this);
+    /** @param ownerName the operator or other holder that a memory error names, such as "Aggregate" */
+    public MemoryReservation createReservation(String ownerName) {
+        return new MemoryReservation(this, ownerName, null, null);
+    }
+
+    /** Returns a reservation whose growth never fails. Its holder waits for getRevocationFuture between additions. */
+    public MemoryReservation createRevocableReservation(String ownerName, Revoker revoker) {
+        return new MemoryReservation(this, ownerName, null, revoker);
+    }
+
+    /** Returns a future that is complete unless the query or the pool is over its limit with revocations in progress. */
+    public CompletableFuture<Void> getRevocationFuture() {
+        return pool.getRevocationFuture(this);
     }
 
     public long getLimitBytes() {
-        return limitBytes;
+        return account.limitBytes;
+    }
+
+    /** Returns the most that reserveUpTo and tryReserve grant to the whole query. */
+    public long getGrantLimitBytes() {
+        return account.getGrantLimitBytes();
+    }
+
+    /** Whether the query or the pool has pinned so much that buffers should shrink. Takes no lock. */
+    public boolean isUnderPressure() {
+        return exceedsGrantLimit || pool.isUnderPressure();
     }
 
     public long getPeakBytes() {
@@ -33,9 +61,19 @@ public final class QueryMemory implements AutoCloseable {
         }
     }
 
-    /** Releases every reservation. Later changes of them have no effect. */
+    /** Releases every reservation, and cancels those that wait. Later changes of them have no effect. */
     @Override
     public void close() {
         pool.releaseQuery(this);
+    }
+
+    void recordPinnedCharge(MemoryReservation reservation) {
+        if (largestPinnedReservation == null || reservation.chargedBytes > largestPinnedReservation.chargedBytes) {
+            largestPinnedReservation = reservation;
+        }
+    }
+
+    String getLargestOwnerName() {
+        return largestPinnedReservation == null ? "a query" : largestPinnedReservation.ownerName;
     }
 }

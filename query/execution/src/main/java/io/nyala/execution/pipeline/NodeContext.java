@@ -9,7 +9,11 @@ import java.util.function.IntConsumer;
 
 /** The OperatorContext of a plan node, with the additions that this module's operators use. */
 public record NodeContext(
-        TaskGroup group, QueryMemory memory, EvaluationContext evaluationContext, NodeStatistics statistics)
+        String operatorName,
+        TaskGroup group,
+        QueryMemory memory,
+        EvaluationContext evaluationContext,
+        NodeStatistics statistics)
         implements OperatorContext {
     @Override
     public EvaluationContext getEvaluationContext() {
@@ -23,7 +27,7 @@ public record NodeContext(
 
     @Override
     public MemoryReservation createReservation() {
-        return memory.createReservation();
+        return memory.createReservation(operatorName);
     }
 
     @Override

@@ -22,7 +22,7 @@ class GroupTableTest {
         Random random = new Random(1);
         for (int trial = 0; trial < 3000; trial++) {
             MemoryReservation reservation =
-                    new MemoryPool(1L << 30).registerQuery(1L << 30, _ -> {}).createReservation();
+                    new MemoryPool(1L << 30).registerQuery(1L << 30, _ -> {}).createReservation("Sort");
             GroupTable table = GroupTable.create(List.of(DataType.BIGINT), reservation);
             Set<Long> distinctKeys = new HashSet<>();
             long base = BASES[random.nextInt(BASES.length)];

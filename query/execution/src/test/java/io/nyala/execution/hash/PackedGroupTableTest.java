@@ -35,7 +35,7 @@ class PackedGroupTableTest {
                     .toList();
             MemoryPool pool = new MemoryPool(1L << 30);
             try (MemoryReservation reservation =
-                    pool.registerQuery(1L << 30, _ -> {}).createReservation()) {
+                    pool.registerQuery(1L << 30, _ -> {}).createReservation("Sort")) {
                 checkTable(GroupTable.create(types, reservation), types, trial % 20 == 0 ? 3000 : 100);
             }
             assertThat(pool.getReservedBytes()).isZero();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MemoryPoolTest {
@@ -17,9 +18,10 @@ class MemoryPoolTest {
 
     @Test
     void refusedReservationKeepsItsSize() {
-        MemoryReservation reservation = first.createReservation();
+        MemoryReservation reservation = first.createReservation("Sort");
         reservation.setBytes(10 * MEBIBYTE);
-        assertThatThrownBy(() -> reservation.addBytes(81 * MEBIBYTE)).hasMessageContaining("limit of 90 MiB");
+        assertThatThrownBy(() -> reservation.addBytes(81 * MEBIBYTE))
+                .hasMessageContainingAll("in Sort", "limit of 90 MiB");
         assertThat(pool.getReservedBytes()).isEqualTo(10 * MEBIBYTE);
         reservation.close();
         assertThat(pool.getReservedBytes()).isZero();
@@ -27,10 +29,10 @@ class MemoryPoolTest {
 
     @Test
     void smallQueryEvictsTheLargestOnce() {
-        MemoryReservation largeReservation = first.createReservation();
+        MemoryReservation largeReservation = first.createReservation("Sort");
         largeReservation.setBytes(85 * MEBIBYTE);
-        second.createReservation().setBytes(20 * MEBIBYTE);
-        second.createReservation().setBytes(5 * MEBIBYTE);
+        second.createReservation("Sort").setBytes(20 * MEBIBYTE);
+        second.createReservation("Sort").setBytes(5 * MEBIBYTE);
         assertThat(failedQueries).containsExactly("first");
         assertThatThrownBy(() -> largeReservation.addBytes(MEBIBYTE)).hasMessageContaining("this is the largest");
         first.close();
@@ -40,9 +42,76 @@ class MemoryPoolTest {
 
     @Test
     void largestQueryFailsItself() {
-        first.createReservation().setBytes(30 * MEBIBYTE);
-        assertThatThrownBy(() -> second.createReservation().setBytes(80 * MEBIBYTE))
+        first.createReservation("Sort").setBytes(30 * MEBIBYTE);
+        assertThatThrownBy(() -> second.createReservation("Sort").setBytes(80 * MEBIBYTE))
                 .hasMessageContaining("this is the largest");
         assertThat(failedQueries).isEmpty();
+    }
+
+    @Test
+    void revokesTheLargestHolderAndThrottlesWritersUntilItHasSpilled() {
+        CompletableFuture<Void> spillFuture = new CompletableFuture<>();
+        MemoryReservation large = first.createRevocableReservation("Sort", () -> spillFuture);
+        MemoryReservation small = second.createRevocableReservation("Join", () -> {
+            throw new AssertionError("revoking the larger reservation is enough");
+        });
+        large.setBytes(70 * MEBIBYTE);
+        small.setBytes(10 * MEBIBYTE);
+        assertThat(second.getRevocationFuture()).isDone();
+
+        second.createReservation("Join").setBytes(40 * MEBIBYTE);
+        CompletableFuture<Void> throttle = second.getRevocationFuture();
+        assertThat(throttle).isNotDone();
+        large.setBytes(0);
+        spillFuture.complete(null);
+
+        assertThat(throttle).isDone();
+        assertThat(failedQueries).isEmpty();
+        assertThat(pool.getPinnedBytes()).isEqualTo(40 * MEBIBYTE);
+    }
+
+    @Test
+    void failedRevocationFailsOnlyItsQuery() {
+        first.createRevocableReservation("Sort", () -> CompletableFuture.failedFuture(new IllegalStateException()))
+                .setBytes(120 * MEBIBYTE);
+        CompletableFuture<Void> throttle = second.getRevocationFuture();
+
+        assertThat(failedQueries).containsExactly("first");
+        first.close();
+        assertThat(throttle).isDone();
+        assertThat(pool.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void grantsWorkingSetsFromTheMemoryThatIsNotPinned() {
+        MemoryReservation table = first.createReservation("Join");
+        assertThat(table.tryReserve(80 * MEBIBYTE)).isFalse();
+        assertThat(table.tryReserve(40 * MEBIBYTE)).isTrue();
+        assertThat(second.createReservation("Sort").reserveUpTo(50 * MEBIBYTE)).isEqualTo(20 * MEBIBYTE);
+
+        table.setBytes(10 * MEBIBYTE);
+        assertThat(pool.getReservedBytes()).isEqualTo(60 * MEBIBYTE);
+        table.releaseUnusedBytes();
+        assertThat(pool.getReservedBytes()).isEqualTo(30 * MEBIBYTE);
+    }
+
+    @Test
+    void admitsWaitersInArrivalOrderAndSkipsCancelledOnes() {
+        MemoryReservation holder = first.createReservation("COPY");
+        assertThat(holder.reserveWhenAvailable(50 * MEBIBYTE)).isCompleted();
+        CompletableFuture<Void> cancelled = second.createReservation("COPY").reserveWhenAvailable(40 * MEBIBYTE);
+        CompletableFuture<Void> small = second.createReservation("COPY").reserveWhenAvailable(MEBIBYTE);
+        CompletableFuture<Void> large = second.createReservation("COPY").reserveWhenAvailable(80 * MEBIBYTE);
+        assertThat(small).isNotDone();
+
+        cancelled.cancel(false);
+        assertThat(small).isCompleted();
+        assertThat(large).isNotDone();
+        holder.close();
+
+        assertThat(large).isCompleted();
+        assertThat(pool.getReservedBytes()).isEqualTo(81 * MEBIBYTE);
+        assertThat(first.createReservation("COPY").reserveWhenAvailable(91 * MEBIBYTE))
+                .isCompletedExceptionally();
     }
 }
