@@ -19,6 +19,11 @@ public interface MetadataSnapshot {
 
     long getVersion();
 
+    /** Returns the FeatureLevel that every node of the cluster supports. */
+    int getFeatureLevel();
+
+    Extensions getClusterExtensions();
+
     /**
      * Returns this snapshot with changes applied and the same version, as a transaction sees it. Throws the
      * NyalaException that a commit would return.

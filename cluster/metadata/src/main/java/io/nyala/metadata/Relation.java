@@ -26,6 +26,8 @@ public sealed interface Relation permits TableMetadata, ViewMetadata {
     /** Returns the columns in declaration order, partition key columns included. */
     List<Column> getColumns();
 
+    Extensions getExtensions();
+
     default Optional<Column> findColumn(String name) {
         return getColumns().stream()
                 .filter(column -> column.name().equals(name))

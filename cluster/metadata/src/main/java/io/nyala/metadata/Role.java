@@ -15,11 +15,27 @@ public record Role(
         boolean superuser,
         boolean canLogin,
         @Nullable String scramVerifier,
-        List<Integer> memberOfIds) {
+        List<Integer> memberOfIds,
+        Extensions extensions) {
     /** The grantee id that stands for every role. */
     public static final int PUBLIC_ID = 0;
     /** The id of the superuser that bootstrap creates. */
     public static final int ADMINISTRATOR_ID = 10;
+
+    /** Creates a role without extensions. */
+    public Role(
+            int id,
+            String name,
+            boolean superuser,
+            boolean canLogin,
+            @Nullable String scramVerifier,
+            List<Integer> memberOfIds) {
+        this(id, name, superuser, canLogin, scramVerifier, memberOfIds, Extensions.EMPTY);
+    }
+
+    public Role withExtensions(Extensions newExtensions) {
+        return new Role(id, name, superuser, canLogin, scramVerifier, memberOfIds, newExtensions);
+    }
 
     @Override
     public String toString() {

@@ -7,7 +7,21 @@ import java.util.List;
  * @param dependencies the tables and views that sqlText names
  */
 public record ViewDefinition(
-        String sqlText, List<Column> columns, List<String> searchPath, List<Dependency> dependencies) {
+        String sqlText,
+        List<Column> columns,
+        List<String> searchPath,
+        List<Dependency> dependencies,
+        Extensions extensions) {
+    /** Creates a definition without extensions. */
+    public ViewDefinition(
+            String sqlText, List<Column> columns, List<String> searchPath, List<Dependency> dependencies) {
+        this(sqlText, columns, searchPath, dependencies, Extensions.EMPTY);
+    }
+
+    public ViewDefinition withExtensions(Extensions newExtensions) {
+        return new ViewDefinition(sqlText, columns, searchPath, dependencies, newExtensions);
+    }
+
     /** While the view exists, the relation and these columns cannot be renamed or retyped, and dropping them needs CASCADE. */
     public record Dependency(int relationId, List<Integer> columnIds) {}
 }

@@ -25,4 +25,9 @@ public final class ViewMetadata implements Relation {
     public ViewDefinition getDefinition() {
         return definition;
     }
+
+    @Override
+    public Extensions getExtensions() {
+        return definition.extensions();
+    }
 }

@@ -8,6 +8,7 @@ import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnSketch;
 import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.Extensions;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Role;
@@ -40,6 +41,14 @@ public final class BinaryReader {
     /** Returns the number of bytes read so far. */
     public int getPosition() {
         return input.getTotalBytesRead();
+    }
+
+    public boolean isAtEnd() {
+        try {
+            return input.isAtEnd();
+        } catch (IOException e) {
+            throw createError(e);
+        }
     }
 
     public int readInt() {
@@ -118,7 +127,14 @@ public final class BinaryReader {
     }
 
     public <E extends Enum<E>> E readEnum(Class<E> enumClass) {
-        return enumClass.getEnumConstants()[readInt()];
+        int ordinal = readInt();
+        E[] constants = enumClass.getEnumConstants();
+        if (ordinal >= constants.length) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "metadata of a later release: %s %d is unknown".formatted(enumClass.getSimpleName(), ordinal));
+        }
+        return constants[ordinal];
     }
 
     public DataType readType() {
@@ -131,6 +147,10 @@ public final class BinaryReader {
 
     public ColumnMapping readColumnMapping() {
         return new ColumnMapping(readMap(this::readInt, this::readString));
+    }
+
+    public Extensions readExtensions() {
+        return new Extensions(readMap(this::readInt, this::readBytes));
     }
 
     public ViewDefinition readViewDefinition() {

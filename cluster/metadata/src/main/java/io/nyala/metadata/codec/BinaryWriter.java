@@ -6,6 +6,7 @@ import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnSketch;
 import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.Extensions;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.ViewDefinition;
@@ -82,10 +83,12 @@ public final class BinaryWriter {
         }
     }
 
+    /** Omits the extensions of a role or view, which the enclosing format stores separately. */
     private void writeRecord(Object field) {
         switch (field) {
             case DataType type -> writeFields(ValueCodec.encodeType(type));
             case Column column -> writeFields(column.id(), column.name(), column.type(), column.notNull());
+            case Extensions extensions -> writeFields(extensions.valuesByTag());
             case ColumnMapping mapping -> writeFields(mapping.namesByColumnId());
             case ViewDefinition view ->
                 writeFields(view.sqlText(), view.columns(), view.searchPath(), view.dependencies());

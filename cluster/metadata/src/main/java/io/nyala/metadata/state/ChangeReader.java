@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.NewFile;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.Privilege;
+import io.nyala.metadata.Role;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.WriteStatistics;
 import io.nyala.metadata.codec.BinaryReader;
@@ -91,7 +93,24 @@ public final class ChangeReader {
             case SET_WITNESSES -> new Operation.SetWitnesses(in.readStrings());
             case CONFIRM_WITNESSES -> new Operation.ConfirmWitnesses(in.readLong());
             case BEGIN_EPOCH -> new Operation.BeginEpoch();
+            case CREATE_EXTENDED_VIEW ->
+                new Change.CreateView(
+                        in.readInt(),
+                        in.readInt(),
+                        in.readString(),
+                        in.readInt(),
+                        in.readViewDefinition().withExtensions(in.readExtensions()));
+            case CREATE_EXTENDED_ROLE -> new Change.CreateRole(readExtendedRole());
+            case ALTER_EXTENDED_ROLE -> new Change.AlterRole(readExtendedRole(), readExtendedRole());
+            case SET_EXTENSION ->
+                new Change.SetExtension(in.readInt(), in.readInt(), in.readBytes(), (ByteString)
+                        ValueCodec.decodeValue(in.readBytes()));
+            case RAISE_FEATURE_LEVEL -> new Operation.RaiseFeatureLevel(in.readInt());
         };
+    }
+
+    private Role readExtendedRole() {
+        return in.readRole().withExtensions(in.readExtensions());
     }
 
     private List<NewFile> readFiles() {

@@ -1,6 +1,9 @@
 package io.nyala.metadata.state;
 
-/** Identifies the class of an encoded change. Stored formats use the ordinal, so only append. */
+/**
+ * Identifies the layout of an encoded change. Stored formats use the ordinal, so only append. A change that an earlier
+ * tag can express must keep that tag, since replaying the catalog's log has to reproduce the hash of each delta.
+ */
 enum ChangeTag {
     CREATE_SCHEMA,
     RENAME_SCHEMA,
@@ -40,5 +43,10 @@ enum ChangeTag {
     PURGE_RETIRED,
     SET_WITNESSES,
     CONFIRM_WITNESSES,
-    BEGIN_EPOCH
+    BEGIN_EPOCH,
+    CREATE_EXTENDED_VIEW,
+    CREATE_EXTENDED_ROLE,
+    ALTER_EXTENDED_ROLE,
+    SET_EXTENSION,
+    RAISE_FEATURE_LEVEL
 }

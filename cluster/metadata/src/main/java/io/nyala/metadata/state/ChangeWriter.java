@@ -3,6 +3,7 @@ package io.nyala.metadata.state;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileCodec;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.vector.ValueCodec;
@@ -24,14 +25,15 @@ public final class ChangeWriter {
     static void writeChanges(BinaryWriter writer, List<? extends Change> changes, boolean inlinesManifests) {
         writer.writeFields(changes.size());
         for (Change change : changes) {
-            writer.writeFields((change instanceof Operation operation
-                            ? listOperationFields(operation, inlinesManifests)
-                            : listDefinitionFields(change))
-                    .toArray());
+            List<Object> fields = switch (change) {
+                case Operation operation -> listOperationFields(operation, inlinesManifests);
+                case Change.Request request -> listRequestFields(request);
+            };
+            writer.writeFields(fields.toArray());
         }
     }
 
-    private static List<Object> listDefinitionFields(Change change) {
+    private static List<Object> listRequestFields(Change.Request change) {
         return switch (change) {
             case Change.CreateSchema c -> List.of(ChangeTag.CREATE_SCHEMA, c.schemaId(), c.name(), c.ownerId());
             case Change.RenameSchema c -> List.of(ChangeTag.RENAME_SCHEMA, c.schemaId(), c.newName());
@@ -45,6 +47,16 @@ public final class ChangeWriter {
                         c.ownerId(),
                         c.columns(),
                         c.partitionColumnIds());
+            case Change.CreateView c
+            when !c.definition().extensions().isEmpty() ->
+                List.of(
+                        ChangeTag.CREATE_EXTENDED_VIEW,
+                        c.viewId(),
+                        c.schemaId(),
+                        c.name(),
+                        c.ownerId(),
+                        c.definition(),
+                        c.definition().extensions());
             case Change.CreateView c ->
                 List.of(ChangeTag.CREATE_VIEW, c.viewId(), c.schemaId(), c.name(), c.ownerId(), c.definition());
             case Change.DropRelation c -> List.of(ChangeTag.DROP_RELATION, c.relationId(), c.cascade());
@@ -58,6 +70,24 @@ public final class ChangeWriter {
             case Change.AlterColumnType c ->
                 List.of(ChangeTag.ALTER_COLUMN_TYPE, c.tableId(), c.columnId(), c.newType());
             case Change.DropNotNull c -> List.of(ChangeTag.DROP_NOT_NULL, c.tableId(), c.columnId());
+            case Change.SetExtension c ->
+                List.of(
+                        ChangeTag.SET_EXTENSION,
+                        c.objectId(),
+                        c.tag(),
+                        c.value(),
+                        ValueCodec.encodeValue(c.baseValue()));
+            case Change.CreateRole c
+            when !c.role().extensions().isEmpty() ->
+                List.of(ChangeTag.CREATE_EXTENDED_ROLE, c.role(), c.role().extensions());
+            case Change.AlterRole c
+            when !c.role().extensions().isEmpty() || !c.baseRole().extensions().isEmpty() ->
+                List.of(
+                        ChangeTag.ALTER_EXTENDED_ROLE,
+                        c.role(),
+                        c.role().extensions(),
+                        c.baseRole(),
+                        c.baseRole().extensions());
             case Change.CreateRole c -> List.of(ChangeTag.CREATE_ROLE, c.role());
             case Change.AlterRole c -> List.of(ChangeTag.ALTER_ROLE, c.role(), c.baseRole());
             case Change.DropRole c -> List.of(ChangeTag.DROP_ROLE, c.roleId());
@@ -69,12 +99,6 @@ public final class ChangeWriter {
                         c.granteeId(),
                         new TreeSet<>(c.privileges()),
                         c.granted());
-            default -> listFileFields(change);
-        };
-    }
-
-    private static List<Object> listFileFields(Change change) {
-        return switch (change) {
             case Change.AddFiles c ->
                 List.of(
                         ChangeTag.ADD_FILES,
@@ -106,7 +130,6 @@ public final class ChangeWriter {
             case Change.UpdateReplicaSet c ->
                 List.of(ChangeTag.UPDATE_REPLICA_SET, c.replicaSetId(), c.baseModifiedVersion(), c.workerNames());
             case Change.SetWorkerLifecycle c -> List.of(ChangeTag.SET_WORKER_LIFECYCLE, c.workerName(), c.lifecycle());
-            default -> throw new IllegalArgumentException("unexpected change " + change.getClass());
         };
     }
 
@@ -133,6 +156,7 @@ public final class ChangeWriter {
             case Operation.SetWitnesses o -> List.of(ChangeTag.SET_WITNESSES, o.workerNames());
             case Operation.ConfirmWitnesses o -> List.of(ChangeTag.CONFIRM_WITNESSES, o.sinceVersion());
             case Operation.BeginEpoch _ -> List.of(ChangeTag.BEGIN_EPOCH);
+            case Operation.RaiseFeatureLevel o -> List.of(ChangeTag.RAISE_FEATURE_LEVEL, o.level());
         };
     }
 

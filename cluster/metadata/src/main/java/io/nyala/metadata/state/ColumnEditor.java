@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.TypeWidening;
 import java.util.HashSet;

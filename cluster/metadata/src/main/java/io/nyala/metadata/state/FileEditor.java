@@ -7,6 +7,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Manifest;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;

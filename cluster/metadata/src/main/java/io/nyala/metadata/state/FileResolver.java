@@ -9,6 +9,7 @@ import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.FileIds;
 import io.nyala.metadata.NewFile;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;

@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
@@ -117,7 +118,9 @@ public final class MetadataEditor {
                 state.labels = state.labels.appendKey(
                         MetadataState.computeLabelKey(label.tableId(), label.label()), state.version);
             case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
-            default -> throw new IllegalArgumentException("unexpected change " + change.getClass());
+            case Change.SetExtension set -> new ExtensionEditor(state).setExtension(set);
+            case Change.AddFiles _, Change.OverwritePartitions _, Change.VerifyPartitions _, Change.ReplaceFiles _ ->
+                throw new IllegalArgumentException("a delta has the unresolved change " + change.getClass());
         }
     }
 
@@ -143,6 +146,7 @@ public final class MetadataEditor {
             case Operation.PurgeRetired purge -> deletions.addAll(files.purgeRetired(purge.maxVersion()));
             case Operation.SetWitnesses set -> setWitnesses(set.workerNames());
             case Operation.ConfirmWitnesses confirm -> confirmWitnesses(confirm.sinceVersion());
+            case Operation.RaiseFeatureLevel raise -> new ExtensionEditor(state).raiseFeatureLevel(raise.level());
             case Operation.BeginEpoch _ -> {
                 state.epoch++;
                 state.nextWriteId += EPOCH_ID_GAP;

@@ -3,6 +3,8 @@ package io.nyala.metadata.state;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Extensions;
+import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.MetadataSnapshot;
@@ -46,6 +48,8 @@ public final class MetadataState implements MetadataSnapshot {
     long version;
     long chainHash;
     long epoch;
+    int featureLevel = FeatureLevel.MINIMUM;
+    Extensions clusterExtensions = Extensions.EMPTY;
     int nextObjectId = FIRST_OBJECT_ID;
     long nextWriteId = 1;
     WitnessSet witnesses = WitnessSet.NONE;
@@ -83,6 +87,8 @@ public final class MetadataState implements MetadataSnapshot {
         version = base.version;
         chainHash = base.chainHash;
         epoch = base.epoch;
+        featureLevel = base.featureLevel;
+        clusterExtensions = base.clusterExtensions;
         nextObjectId = base.nextObjectId;
         nextWriteId = base.nextWriteId;
         witnesses = base.witnesses;
@@ -114,6 +120,16 @@ public final class MetadataState implements MetadataSnapshot {
     @Override
     public long getVersion() {
         return version;
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return featureLevel;
+    }
+
+    @Override
+    public Extensions getClusterExtensions() {
+        return clusterExtensions;
     }
 
     /** Returns the hash of the delta that led to this version, which covers all earlier deltas. */

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.Extensions;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.RelationHeader;
 import io.nyala.metadata.Schema;
@@ -50,8 +51,8 @@ record RelationEditor(MetadataState state) {
         checkNewRelation(change.tableId(), change.schemaId(), change.name(), change.ownerId());
         ColumnEditor.checkColumns(change.columns());
         int nextColumnId = change.columns().stream().mapToInt(Column::id).max().orElse(0) + 1;
-        TableDefinition definition =
-                new TableDefinition(change.columns(), change.partitionColumnIds(), nextColumnId, Map.of());
+        TableDefinition definition = new TableDefinition(
+                change.columns(), change.partitionColumnIds(), nextColumnId, Map.of(), Extensions.EMPTY);
         if (Set.copyOf(definition.getPartitionKey()).size()
                 != change.partitionColumnIds().size()) {
             throw new NyalaException(

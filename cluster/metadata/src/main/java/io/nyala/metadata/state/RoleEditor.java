@@ -95,7 +95,14 @@ record RoleEditor(MetadataState state) {
     private void putRole(Role role, List<Integer> memberOfIds) {
         state.roles = state.roles.plus(
                 role.id(),
-                new Role(role.id(), role.name(), role.superuser(), role.canLogin(), role.scramVerifier(), memberOfIds));
+                new Role(
+                        role.id(),
+                        role.name(),
+                        role.superuser(),
+                        role.canLogin(),
+                        role.scramVerifier(),
+                        memberOfIds,
+                        role.extensions()));
     }
 
     private void checkNameIsFree(String name) {

@@ -24,10 +24,10 @@ import java.util.function.Supplier;
 
 /**
  * Encodes the root of a state: everything except the content of its blobs, which it names by id. Equal states have
- * equal roots, so a node that has the root can tell which blobs it lacks.
+ * equal roots, so a node that has the root can tell which blobs it lacks. Version 2 is version 1 followed by RootSections.
  */
 public final class StateCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private StateCodec() {}
 
@@ -58,7 +58,9 @@ public final class StateCodec {
             retirement.replicas().forEach(released -> out.writeFields(released.replicaSetId(), released.workerName()));
         });
         return out.writeFields(
-                        state.commitIds.chunks().size(), state.labels.chunks().size())
+                        state.commitIds.chunks().size(),
+                        state.labels.chunks().size(),
+                        RootSections.encodeSections(state))
                 .toBytes();
     }
 
@@ -94,15 +96,19 @@ public final class StateCodec {
                         in.readList(() -> new FileDeletion.ReleasedReplicas(in.readInt(), in.readString())))));
         state.commitIds = state.commitIds.withChunks(in.readList(nextBlob));
         state.labels = state.labels.withChunks(in.readList(nextBlob));
+        if (!in.isAtEnd()) {
+            in.readMap(in::readInt, in::readBytes)
+                    .forEach((tag, section) -> RootSections.decodeSection(tag, section, state));
+        }
         return state;
     }
 
     private static List<BlobId> readBlobIds(BinaryReader in) {
         int formatVersion = in.readInt();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "metadata has format version " + formatVersion + ", but this release reads version "
+                    "metadata has format version " + formatVersion + ", but this release reads versions 1 to "
                             + FORMAT_VERSION);
         }
         return in.readList(in::readBlobId);

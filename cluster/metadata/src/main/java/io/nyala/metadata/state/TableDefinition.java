@@ -2,6 +2,7 @@ package io.nyala.metadata.state;
 
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.Extensions;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;
@@ -16,20 +17,21 @@ record TableDefinition(
         List<Column> columns,
         List<Integer> partitionColumnIds,
         int nextColumnId,
-        Map<Integer, ColumnStatistics> statistics) {
+        Map<Integer, ColumnStatistics> statistics,
+        Extensions extensions) {
     static TableDefinition decode(Blob blob) {
         BinaryReader reader = new BinaryReader(blob.getContent());
         return new TableDefinition(
                 reader.readColumns(),
                 reader.readInts(),
                 reader.readInt(),
-                reader.readMap(reader::readInt, reader::readColumnStatistics));
+                reader.readMap(reader::readInt, reader::readColumnStatistics),
+                reader.isAtEnd() ? Extensions.EMPTY : reader.readExtensions());
     }
 
     Blob encode() {
-        return new Blob(new BinaryWriter()
-                .writeFields(columns, partitionColumnIds, nextColumnId, statistics)
-                .toBytes());
+        BinaryWriter writer = new BinaryWriter().writeFields(columns, partitionColumnIds, nextColumnId, statistics);
+        return new Blob((extensions.isEmpty() ? writer : writer.writeFields(extensions)).toBytes());
     }
 
     List<Column> getPartitionKey() {
@@ -49,12 +51,17 @@ record TableDefinition(
                 newColumns,
                 partitionColumnIds,
                 Math.max(nextColumnId, newColumns.getLast().id() + 1),
-                newStatistics);
+                newStatistics,
+                extensions);
     }
 
     TableDefinition withStatistics(Map<Integer, ColumnStatistics> changedStatistics) {
         Map<Integer, ColumnStatistics> newStatistics = new HashMap<>(statistics);
         newStatistics.putAll(changedStatistics);
-        return new TableDefinition(columns, partitionColumnIds, nextColumnId, newStatistics);
+        return new TableDefinition(columns, partitionColumnIds, nextColumnId, newStatistics, extensions);
+    }
+
+    TableDefinition withExtensions(Extensions newExtensions) {
+        return new TableDefinition(columns, partitionColumnIds, nextColumnId, statistics, newExtensions);
     }
 }

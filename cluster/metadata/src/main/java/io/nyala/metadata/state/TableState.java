@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
+import io.nyala.metadata.Extensions;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.RelationHeader;
 import io.nyala.metadata.TableMetadata;
@@ -68,6 +69,11 @@ final class TableState implements TableMetadata {
     @Override
     public int getNextColumnId() {
         return getDecoded().definition.nextColumnId();
+    }
+
+    @Override
+    public Extensions getExtensions() {
+        return getDecoded().definition.extensions();
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Role;

@@ -10,6 +10,7 @@ import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.FileIds;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.NewFile;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.WriteStatistics;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.DurableFiles;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.WriteStatistics;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.Operation;
 import io.nyala.metadata.state.StateCodec;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,6 @@
-package io.nyala.metadata.state;
+package io.nyala.metadata;
 
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.Change;
-import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.rpc.NodeIdentity;
 import java.util.List;
@@ -42,4 +40,7 @@ public sealed interface Operation extends Change {
 
     /** Marks the history that a leader has verified against the witnesses, so that it outranks any fork of it. */
     record BeginEpoch() implements Operation {}
+
+    /** Raises the cluster's FeatureLevel. A lower level is ignored. */
+    record RaiseFeatureLevel(int level) implements Operation {}
 }

@@ -1,0 +1,24 @@
+package io.nyala.metadata;
+
+/**
+ * An optional field of a table, view or role, or of the cluster. The class that uses the field encodes its bytes, which
+ * must be equal for equal values. A tag is stored on disk, so it is never changed or reused.
+ */
+public enum Extension {
+    VIEW_RESOLVED_QUERY(1),
+    ROLE_SETTINGS(2),
+    ROLE_LIMITS(3),
+    TABLE_SORT_KEY(4),
+    TABLE_IMPORTED_PATHS(5),
+    CLUSTER_IDENTITY(6);
+
+    private final int tag;
+
+    Extension(int tag) {
+        this.tag = tag;
+    }
+
+    public int getTag() {
+        return tag;
+    }
+}

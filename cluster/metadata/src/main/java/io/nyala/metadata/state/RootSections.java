@@ -1,0 +1,60 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Extensions;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The tagged sections that end a root from format version 2. A reader skips a section whose tag it does not know, and an
+ * absent section leaves the default. Add new state here, and never change or reuse a tag.
+ */
+final class RootSections {
+    private static final int FEATURE_LEVEL = 1;
+    private static final int CLUSTER_EXTENSIONS = 2;
+    private static final int OBJECT_EXTENSIONS = 3;
+
+    private RootSections() {}
+
+    static Map<Integer, ByteString> encodeSections(MetadataState state) {
+        return Map.of(
+                FEATURE_LEVEL, encodeField(state.featureLevel),
+                CLUSTER_EXTENSIONS, encodeField(state.clusterExtensions),
+                OBJECT_EXTENSIONS, encodeField(collectObjectExtensions(state)));
+    }
+
+    static void decodeSection(int tag, ByteString section, MetadataState state) {
+        BinaryReader in = new BinaryReader(section);
+        switch (tag) {
+            case FEATURE_LEVEL -> new ExtensionEditor(state).raiseFeatureLevel(in.readInt());
+            case CLUSTER_EXTENSIONS -> state.clusterExtensions = in.readExtensions();
+            case OBJECT_EXTENSIONS ->
+                in.readMap(in::readInt, in::readExtensions)
+                        .forEach((objectId, extensions) -> restoreExtensions(state, objectId, extensions));
+            default -> {}
+        }
+    }
+
+    /** Covers roles and views. The extensions of a table are in its definition blob. */
+    private static Map<Integer, Extensions> collectObjectExtensions(MetadataState state) {
+        Map<Integer, Extensions> extensionsByObjectId = new TreeMap<>();
+        state.roles.forEach((roleId, role) -> extensionsByObjectId.put(roleId, role.extensions()));
+        state.views.forEach((viewId, view) -> extensionsByObjectId.put(viewId, view.getExtensions()));
+        extensionsByObjectId.values().removeIf(Extensions::isEmpty);
+        return extensionsByObjectId;
+    }
+
+    private static void restoreExtensions(MetadataState state, int objectId, Extensions extensions) {
+        ExtensionEditor editor = new ExtensionEditor(state);
+        extensions
+                .valuesByTag()
+                .forEach((tag, value) -> editor.setExtension(new Change.SetExtension(objectId, tag, value, null)));
+    }
+
+    private static ByteString encodeField(Object field) {
+        return new BinaryWriter().writeFields(field).toBytes();
+    }
+}
