@@ -89,3 +89,61 @@ test("an administrator cancels a running statement", async (context) => {
   await page.getByRole("button", { name: "Cancel" }).click();
   await awaitText(page, "canceled");
 });
+
+/** Serves the list of queries from the returned state, and records the ids that the page cancels. */
+async function openMockedQueries(context) {
+  const page = await openPage(context, WORKER_URL, "admin", ADMIN_PASSWORD);
+  const state = { runningIds: ["b", "a"], canceledIds: [] };
+  await awaitText(page, "3 of 3");
+  await page.route("**/api/page", (route) => {
+    const { page: name, argument } = route.request().postDataJSON();
+    if (name === "cancel") {
+      state.canceledIds.push(argument);
+      state.runningIds = state.runningIds.filter((id) => id !== argument);
+    }
+    const createRow = (id, rowState) => ({ query_id: id, text: `SELECT ${id}`, state: rowState, elapsed_ms: 1 });
+    const content = [
+      ...state.runningIds.map((id) => createRow(id, "running")),
+      ...state.canceledIds.map((id) => createRow(id, "canceled")),
+    ];
+    return route.fulfill({ json: { user: "admin", node: "worker-1", content } });
+  });
+  await page.getByRole("link", { name: "Queries" }).click();
+  await awaitText(page, "SELECT b");
+  const box = await page.getByRole("button", { name: "Cancel" }).first().boundingBox();
+  return { page, state, position: [box.x + box.width / 2, box.y + box.height / 2] };
+}
+
+async function addRunningQuery(page, state, id) {
+  state.runningIds.unshift(id);
+  await page.evaluate(() => globalThis.document.dispatchEvent(new Event("visibilitychange")));
+  await awaitText(page, `SELECT ${id}`);
+}
+
+test("a second click at the same position cancels no other statement", async (context) => {
+  const { page, state, position } = await openMockedQueries(context);
+  await page.mouse.click(...position);
+  await awaitText(page, "canceled");
+  await page.mouse.click(...position);
+  await addRunningQuery(page, state, "c");
+  assert.deepEqual(state.canceledIds, ["b"]);
+});
+
+test("a refresh moves no row under the pointer", async (context) => {
+  const { page, state, position } = await openMockedQueries(context);
+  await page.mouse.move(...position);
+  await addRunningQuery(page, state, "c");
+  await page.mouse.click(...position);
+  await awaitText(page, "canceled");
+  assert.deepEqual(state.canceledIds, ["b"]);
+});
+
+test("a click just after the rows have moved cancels nothing", async (context) => {
+  const { page, state, position } = await openMockedQueries(context);
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 1000);
+  await addRunningQuery(page, state, "c");
+  await page.mouse.click(...position);
+  await addRunningQuery(page, state, "d");
+  assert.deepEqual(state.canceledIds, []);
+});

@@ -1,6 +1,5 @@
 package io.nyala.coordinator;
 
-import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.QueryRunner;
@@ -8,7 +7,6 @@ import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
 import io.nyala.coordinator.history.QueryHistory;
-import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.StatementMemory;
@@ -25,7 +23,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Opens the sessions of the clients of one worker. */
 public final class Coordinator implements SessionProvider {
@@ -56,16 +53,6 @@ public final class Coordinator implements SessionProvider {
 
     public QueryHistory getQueryHistory() {
         return services.history();
-    }
-
-    /** Sees every acknowledged change of roles, or the last known roles if the fence cannot be reached. */
-    @Override
-    public Optional<ScramVerifier> findVerifier(String userName) {
-        return Futures.awaitResult(services.metadata().getFencedSnapshot(0, true))
-                .findRole(userName)
-                .filter(Role::canLogin)
-                .map(Role::scramVerifier)
-                .flatMap(ScramVerifier::parseText);
     }
 
     @Override

@@ -7,6 +7,8 @@ import io.nyala.common.SqlState;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -15,16 +17,28 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 import picocli.CommandLine.Option;
 
 /** The --url option of the commands that connect to a worker. */
 public final class ConnectionOptions {
     private static final int DEFAULT_PORT = 5432;
     private static final Set<String> DRIVER_PARAMETERS =
-            Set.of("user", "password", "sslmode", "sslrootcert", "options");
+            Set.of("user", "password", "sslmode", "sslrootcert", "sslcrl", "channel_binding", "options");
     /** libpq's environment variables, which supply the parameters that the URL lacks. */
-    private static final Map<String, String> PARAMETERS_BY_VARIABLE =
-            Map.of("PGUSER", "user", "PGPASSWORD", "password", "PGSSLMODE", "sslmode", "PGSSLROOTCERT", "sslrootcert");
+    private static final Map<String, String> PARAMETERS_BY_VARIABLE = Map.of(
+            "PGUSER",
+            "user",
+            "PGPASSWORD",
+            "password",
+            "PGSSLMODE",
+            "sslmode",
+            "PGSSLROOTCERT",
+            "sslrootcert",
+            "PGSSLCRL",
+            "sslcrl",
+            "PGCHANNELBINDING",
+            "channel_binding");
 
     @Option(
             names = "--url",
@@ -32,7 +46,7 @@ public final class ConnectionOptions {
             defaultValue = "${env:NYALA_URL}",
             paramLabel = "URL",
             description =
-                    "A worker, as postgresql://USER[:PASSWORD]@HOST:PORT/nyala. The default is NYALA_URL. PGUSER, PGPASSWORD, ~/.pgpass, PGSSLMODE and PGSSLROOTCERT apply as in psql.")
+                    "A worker, as postgresql://USER[:PASSWORD]@HOST:PORT/nyala. The default is NYALA_URL. PGUSER, PGPASSWORD, ~/.pgpass, PGSSLMODE, PGSSLROOTCERT, PGSSLCRL, PGCHANNELBINDING and ~/.postgresql/root.crt apply as in psql.")
     private String url = "";
 
     public Connection openConnection(String applicationName) throws SQLException {
@@ -65,11 +79,42 @@ public final class ConnectionOptions {
             }
             properties.setProperty(nameAndValue[0], decodeText(nameAndValue[1]));
         }
+        configureTls(
+                properties,
+                Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")), ".postgresql"));
         int port = uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort();
         return DriverManager.getConnection(
                 "jdbc:postgresql://" + uri.getHost() + ":" + port
                         + (uri.getRawPath().isEmpty() ? "/" : uri.getRawPath()),
                 properties);
+    }
+
+    /** Translates libpq's TLS parameters to pgjdbc's. As in libpq, a root certificate file that exists is always used. */
+    static void configureTls(Properties properties, Path defaultDirectory) {
+        Optional.ofNullable(properties.remove("channel_binding"))
+                .ifPresent(mode -> properties.put("channelBinding", mode));
+        if ("system".equals(properties.get("sslrootcert"))) {
+            if (!properties.computeIfAbsent("sslmode", _ -> "verify-full").equals("verify-full")) {
+                throw new NyalaException(
+                        SqlState.INVALID_PARAMETER_VALUE, "sslrootcert=system requires sslmode=verify-full");
+            }
+            properties.setProperty("sslfactory", DefaultJavaSSLFactory.class.getName());
+            return;
+        }
+        if (properties.getProperty("sslrootcert", "").isEmpty()) {
+            properties.setProperty(
+                    "sslrootcert", defaultDirectory.resolve("root.crt").toString());
+        }
+        if (properties.getProperty("sslcrl", "").isEmpty()) {
+            properties.setProperty(
+                    "sslcrl", defaultDirectory.resolve("root.crl").toString());
+        }
+        if (!Files.exists(Path.of(properties.getProperty("sslcrl")))) {
+            properties.remove("sslcrl");
+        }
+        if (Files.exists(Path.of(properties.getProperty("sslrootcert")))) {
+            properties.setProperty("sslfactory", VerifyingSocketFactory.class.getName());
+        }
     }
 
     /** The error does not repeat url, which may hold a password. */

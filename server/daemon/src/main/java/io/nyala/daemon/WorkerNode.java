@@ -3,6 +3,7 @@ package io.nyala.daemon;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
+import io.nyala.coordinator.security.Authenticator;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.NodeStatus;
@@ -53,6 +54,7 @@ final class WorkerNode implements Node {
     private final WorkerMetadataService metadata;
     private final ExecutionEngine engine;
     private final Coordinator coordinator;
+    private final Authenticator authenticator;
     private final StorageService storage;
     private final QueryMetrics queryMetrics = new QueryMetrics();
     private final CountDownLatch metadataLoaded = new CountDownLatch(1);
@@ -84,14 +86,8 @@ final class WorkerNode implements Node {
             statementLog.logStatement(query);
         });
         ClusterOverview overview = new ClusterOverview(transport, membership, queryMetrics.latencyHistory, settings);
-        new WebBackend(
-                        transport,
-                        membership,
-                        metadata,
-                        coordinator,
-                        overview,
-                        context.network.transport().secret())
-                .registerHandlers();
+        authenticator = new Authenticator(metadata, context.network.transport().secret());
+        new WebBackend(transport, membership, metadata, coordinator, overview, authenticator).registerHandlers();
     }
 
     @Override
@@ -125,7 +121,7 @@ final class WorkerNode implements Node {
                 tls == null ? null : tls.createJdkServerContext(),
                 context.settings.getValue(Setting.MAX_CONNECTIONS));
         try {
-            sqlServer = context.addResource(PgServer.start(config, coordinator));
+            sqlServer = context.addResource(PgServer.start(config, authenticator, coordinator));
         } catch (IOException e) {
             throw new NyalaException(
                     SqlState.SYSTEM_ERROR, "cannot listen on sql-port " + address + ": " + e.getMessage(), e);

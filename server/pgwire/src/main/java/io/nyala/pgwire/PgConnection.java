@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ final class PgConnection {
     private static final Logger LOGGER = LoggerFactory.getLogger(PgConnection.class);
     private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);
 
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
     /** How long a session keeps its platform thread after a message. */
     private static final Duration THREAD_KEEP_ALIVE = Duration.ofSeconds(1);
 
@@ -72,6 +74,8 @@ final class PgConnection {
             } catch (RuntimeException e) {
                 writer.writeError("FATAL", QueryProtocol.toClientError(e));
                 writer.flush();
+            } finally {
+                sendCloseNotify(request.socket());
             }
         } catch (IOException | NyalaException e) {
             LOGGER.debug("Connection from {} ended: {}", plainSocket.getRemoteSocketAddress(), e.toString());
@@ -101,6 +105,15 @@ final class PgConnection {
             plainSocket.close();
         } catch (IOException e) {
             LOGGER.debug("Cannot close the connection from {}", plainSocket.getRemoteSocketAddress(), e);
+        }
+    }
+
+    /** Ends a TLS session in order. The write can block, so the socket is closed after CLOSE_TIMEOUT in any case. */
+    private void sendCloseNotify(Socket socket) throws IOException {
+        if (socket instanceof SSLSocket) {
+            CompletableFuture.delayedExecutor(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(this::closeSocket);
+            socket.shutdownOutput();
         }
     }
 

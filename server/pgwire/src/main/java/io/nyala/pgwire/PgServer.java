@@ -1,6 +1,7 @@
 package io.nyala.pgwire;
 
 import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.security.Authenticator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
@@ -29,15 +30,20 @@ public final class PgServer implements AutoCloseable {
     private final Executor requestExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("pgwire-request-", 0).factory());
 
-    private PgServer(ServerSocket serverSocket, PgServerConfig config, SessionProvider sessionProvider) {
+    private PgServer(
+            ServerSocket serverSocket,
+            PgServerConfig config,
+            Authenticator authenticator,
+            SessionProvider sessionProvider) {
         this.serverSocket = serverSocket;
         this.sessionProvider = sessionProvider;
         registry = new ConnectionRegistry(config.maxConnectionCount());
-        startupHandler = new StartupHandler(config.tlsContext(), sessionProvider, registry);
+        startupHandler = new StartupHandler(config.tlsContext(), authenticator, registry);
     }
 
     /** Binds the address and starts to accept connections. */
-    public static PgServer start(PgServerConfig config, SessionProvider sessionProvider) throws IOException {
+    public static PgServer start(PgServerConfig config, Authenticator authenticator, SessionProvider sessionProvider)
+            throws IOException {
         ServerSocket serverSocket = new ServerSocket();
         try {
             serverSocket.setReuseAddress(true);
@@ -46,7 +52,7 @@ public final class PgServer implements AutoCloseable {
             serverSocket.close();
             throw e;
         }
-        PgServer server = new PgServer(serverSocket, config, sessionProvider);
+        PgServer server = new PgServer(serverSocket, config, authenticator, sessionProvider);
         Thread.ofVirtual().name("pgwire-accept").start(server::acceptConnections);
         return server;
     }

@@ -6,7 +6,7 @@ import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.ScramVerifier;
 import java.io.IOException;
 import java.net.Socket;
@@ -45,16 +45,14 @@ final class StartupHandler {
     record Login(String userName, Map<String, String> parameters) {}
 
     private final @Nullable SSLContext tlsContext;
-    private final SessionProvider sessionProvider;
+    private final Authenticator authenticator;
     private final ConnectionRegistry registry;
     private final SecureRandom random = new SecureRandom();
-    private final byte[] unknownUserSecret = new byte[32];
 
-    StartupHandler(@Nullable SSLContext tlsContext, SessionProvider sessionProvider, ConnectionRegistry registry) {
+    StartupHandler(@Nullable SSLContext tlsContext, Authenticator authenticator, ConnectionRegistry registry) {
         this.tlsContext = tlsContext;
-        this.sessionProvider = sessionProvider;
+        this.authenticator = authenticator;
         this.registry = registry;
-        random.nextBytes(unknownUserSecret);
     }
 
     /** Answers encryption requests. Reads are unbuffered, so no plain text can be taken for part of a TLS session. */
@@ -127,9 +125,7 @@ final class StartupHandler {
                 : List.of(ScramExchange.PLUS_MECHANISM_NAME, ScramExchange.MECHANISM_NAME);
         writer.writeAuthentication(AUTHENTICATION_SASL, String.join("\0", mechanismNames) + "\0\0");
         writer.flush();
-        ScramVerifier verifier = sessionProvider
-                .findVerifier(userName)
-                .orElseGet(() -> ScramVerifier.createUnmatchable(userName, unknownUserSecret));
+        ScramVerifier verifier = authenticator.getVerifier(userName);
         FrontendMessage initialResponse = readSaslResponse(decoder);
         String mechanismName = initialResponse.readString();
         if (!mechanismNames.contains(mechanismName)) {
@@ -144,13 +140,16 @@ final class StartupHandler {
                 verifier, mechanismName, certificateHash, clientFirst, ScramFunctions.nonce(24, random));
         String clientFinal = sendChallenge(exchange.getServerFirstMessage(), decoder, writer);
         Optional<String> serverFinal = exchange.verifyClientFinalMessage(clientFinal);
-        if (serverFinal.isEmpty()) {
+        String clientHost = socket.getInetAddress().getHostAddress();
+        if (authenticator
+                .finishLogin(userName, clientHost, verifier, serverFinal.isPresent())
+                .isEmpty()) {
             // The name is not logged: users sometimes type their password as the name.
             LOGGER.info("Password authentication failed for a client at {}", socket.getRemoteSocketAddress());
             throw new NyalaException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\"");
         }
-        writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal.get());
+        writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal.orElseThrow());
         writer.writeAuthentication(AUTHENTICATION_OK, "");
     }
 

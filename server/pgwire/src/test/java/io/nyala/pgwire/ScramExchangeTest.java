@@ -40,15 +40,6 @@ class ScramExchangeTest {
     }
 
     @Test
-    void givesAnUnknownUserTheSameSaltEachTime() {
-        byte[] secret = {1, 2, 3};
-
-        assertThat(ScramVerifier.createUnmatchable("a", secret).salt())
-                .isEqualTo(ScramVerifier.createUnmatchable("a", secret).salt())
-                .isNotEqualTo(ScramVerifier.createUnmatchable("b", secret).salt());
-    }
-
-    @Test
     void rejectsADowngradeAndTheBindingOfAnotherCertificate() {
         byte[] certificateHash = {1, 2, 3};
         String boundFirst = CLIENT_FIRST.replace("n,,", "p=tls-server-end-point,,");

@@ -1,17 +1,17 @@
 package io.nyala.coordinator.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** The stored form of a password for SCRAM-SHA-256 (RFC 5802). Its text form is that of PostgreSQL's rolpassword. */
 public record ScramVerifier(int iterationCount, ByteString salt, ByteString storedKey, ByteString serverKey) {
@@ -25,8 +25,7 @@ public record ScramVerifier(int iterationCount, ByteString salt, ByteString stor
 
     public static ScramVerifier fromPassword(String password) {
         byte[] salt = ScramFunctions.salt(SALT_LENGTH, new SecureRandom());
-        byte[] saltedPassword = ScramFunctions.saltedPassword(
-                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, ITERATION_COUNT);
+        byte[] saltedPassword = hashPassword(password, salt, ITERATION_COUNT);
         return new ScramVerifier(
                 ITERATION_COUNT,
                 ByteString.copyFrom(salt),
@@ -35,9 +34,8 @@ public record ScramVerifier(int iterationCount, ByteString salt, ByteString stor
                 ByteString.copyFrom(ScramFunctions.serverKey(MECHANISM, saltedPassword)));
     }
 
-    /** Returns a verifier that no password matches, so that an unknown user sees the same exchange as a known one. */
-    public static ScramVerifier createUnmatchable(String userName, byte[] secret) {
-        byte[] digest = ScramFunctions.hmac(MECHANISM, secret, userName.getBytes(UTF_8));
+    /** Returns a verifier that no password matches. Its salt is a prefix of digest, which has 32 bytes. */
+    public static ScramVerifier createUnmatchable(byte[] digest) {
         ByteString key = ByteString.copyFrom(new byte[digest.length]);
         return new ScramVerifier(ITERATION_COUNT, ByteString.copyFrom(digest, 0, SALT_LENGTH), key, key);
     }
@@ -59,12 +57,7 @@ public record ScramVerifier(int iterationCount, ByteString salt, ByteString stor
         if (password.isEmpty()) {
             return false;
         }
-        byte[] saltedPassword = ScramFunctions.saltedPassword(
-                MECHANISM,
-                StringPreparation.POSTGRESQL_PREPARATION,
-                password.toCharArray(),
-                salt.toByteArray(),
-                iterationCount);
+        byte[] saltedPassword = hashPassword(password, salt.toByteArray(), iterationCount);
         return MessageDigest.isEqual(ScramFunctions.serverKey(MECHANISM, saltedPassword), serverKey.toByteArray());
     }
 
@@ -81,6 +74,17 @@ public record ScramVerifier(int iterationCount, ByteString salt, ByteString stor
     public String toString() {
         return "SCRAM-SHA-256$" + iterationCount + ":" + encodeBase64(salt) + "$" + encodeBase64(storedKey) + ":"
                 + encodeBase64(serverKey);
+    }
+
+    private static byte[] hashPassword(String password, byte[] salt, int iterationCount) {
+        PBEKeySpec key = new PBEKeySpec(SaslPrep.preparePassword(password).toCharArray(), salt, iterationCount, 256);
+        try {
+            return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                    .generateSecret(key)
+                    .getEncoded();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("PBKDF2WithHmacSHA256 is unavailable", e);
+        }
     }
 
     private static ByteString decodeBase64(String text) {

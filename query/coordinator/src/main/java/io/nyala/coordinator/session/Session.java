@@ -198,6 +198,10 @@ public final class Session implements ClientSession {
         finishRequest();
     }
 
+    public int getRoleId() {
+        return roleId;
+    }
+
     public SessionSettings getSettings() {
         return settings;
     }

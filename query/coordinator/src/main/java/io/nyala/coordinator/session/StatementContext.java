@@ -243,6 +243,7 @@ public final class StatementContext {
             trackedQuery = session.getServices()
                     .history()
                     .startQuery(session.getSettings().getValue(Setting.SESSION_AUTHORIZATION), text);
+            trackedQuery.updateInfo(info -> info.setRoleId(session.getRoleId()));
         }
         return trackedQuery;
     }

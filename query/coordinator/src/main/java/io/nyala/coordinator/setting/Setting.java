@@ -65,6 +65,11 @@ public enum Setting {
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", BOOLEAN, "Has no effect, because every commit is durable."),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
             "idle_in_transaction_session_timeout", "0", ofFixedValue("0", "0"), "Accepts its default only."),
+    PASSWORD_ENCRYPTION(
+            "password_encryption",
+            "scram-sha-256",
+            ofFixedValue("scram-sha-256", "scram-sha-256"),
+            "Accepts its default only."),
     SEARCH_PATH(
             "search_path",
             "\"$user\", public",

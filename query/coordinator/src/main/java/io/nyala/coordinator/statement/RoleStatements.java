@@ -75,6 +75,10 @@ final class RoleStatements {
 
     /** A password that already has the form of a verifier is stored as it is: psql's \password sends that. */
     private static @Nullable String createVerifier(String password) {
+        if (password.matches("md5[0-9a-f]{32}")) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "MD5 password hashes are not supported")
+                    .withHint("Give the password itself, or its SCRAM-SHA-256 verifier.");
+        }
         return password.isEmpty()
                 ? null
                 : ScramVerifier.parseText(password)

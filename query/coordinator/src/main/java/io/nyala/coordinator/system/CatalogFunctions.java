@@ -121,8 +121,7 @@ record CatalogFunctions(CatalogView catalog) {
                         ? null
                         : settings.getValue(text);
             case "set_config" -> setValue(text, (String) arguments.get(1), Objects.equals(arguments.getLast(), true));
-            case "cancel_query" ->
-                catalog.getEnvironment().history().cancelClusterQuery(text, catalog.getVisibleUserName());
+            case "cancel_query" -> catalog.getVisibleQueries().cancelQuery(text);
             default -> throw createUnknownFunctionError(name);
         };
     }

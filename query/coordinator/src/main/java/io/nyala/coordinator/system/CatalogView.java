@@ -4,6 +4,7 @@ import io.nyala.analyzer.VirtualTableLookup;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.history.QueryHistory;
+import io.nyala.coordinator.security.VisibleQueries;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
 import io.nyala.function.SessionFunctions;
@@ -250,10 +251,11 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
         return environment;
     }
 
-    /** Returns the user whose queries this session may see and cancel, or null for all users. */
-    @Nullable
-    String getVisibleUserName() {
-        return role.superuser() ? null : sessionRole.name();
+    VisibleQueries getVisibleQueries() {
+        return new VisibleQueries(
+                environment.history(),
+                role.superuser() ? VisibleQueries.ALL_ROLES : sessionRole.id(),
+                sessionRole.name());
     }
 
     /** Returns the search path with pg_catalog in front, unless it is listed. */

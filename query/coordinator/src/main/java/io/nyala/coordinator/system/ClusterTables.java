@@ -33,13 +33,8 @@ final class ClusterTables {
     static SystemTable<QueryInfo> defineQueryTable(String name, Predicate<QueryInfo> isListed) {
         return SystemTable.ofSmall(
                         name,
-                        catalog ->
-                                catalog
-                                        .getEnvironment()
-                                        .history()
-                                        .listClusterQueries(catalog.getVisibleUserName())
-                                        .stream()
-                                        .filter(isListed))
+                        catalog -> catalog.getVisibleQueries().listQueries().stream()
+                                .filter(isListed))
                 .markBlocking();
     }
 

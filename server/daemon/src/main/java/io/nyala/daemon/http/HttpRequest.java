@@ -8,4 +8,5 @@ import java.util.Map;
  * @param headers by lower-case name
  * @param parameters from the query string and from a form body
  */
-public record HttpRequest(String method, String path, Map<String, String> headers, Map<String, String> parameters) {}
+public record HttpRequest(
+        String method, String path, String clientHost, Map<String, String> headers, Map<String, String> parameters) {}

@@ -107,7 +107,8 @@ public final class HttpServer implements AutoCloseable {
             }
             answered = true;
             try {
-                HttpRequest request = convertRequest(message);
+                HttpRequest request = convertRequest(
+                        message, (InetSocketAddress) context.channel().remoteAddress());
                 Thread.startVirtualThread(() -> sendResponse(context, routeRequest(request)));
             } catch (IllegalArgumentException _) {
                 sendResponse(context, HttpResponse.createText(400, "malformed request"));
@@ -120,7 +121,7 @@ public final class HttpServer implements AutoCloseable {
             context.close();
         }
 
-        private static HttpRequest convertRequest(FullHttpRequest message) {
+        private static HttpRequest convertRequest(FullHttpRequest message, InetSocketAddress clientAddress) {
             if (message.decoderResult().isFailure()) {
                 throw new IllegalArgumentException(message.decoderResult().cause());
             }
@@ -133,7 +134,12 @@ public final class HttpServer implements AutoCloseable {
             for (QueryStringDecoder decoder : List.of(uri, form)) {
                 decoder.parameters().forEach((name, values) -> parameters.put(name, values.getFirst()));
             }
-            return new HttpRequest(message.method().name(), uri.path(), headers, parameters);
+            return new HttpRequest(
+                    message.method().name(),
+                    uri.path(),
+                    clientAddress.getAddress().getHostAddress(),
+                    headers,
+                    parameters);
         }
 
         private static void sendResponse(ChannelHandlerContext context, HttpResponse response) {

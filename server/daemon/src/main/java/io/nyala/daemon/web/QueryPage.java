@@ -4,23 +4,19 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.history.QueryDetail;
-import io.nyala.coordinator.history.QueryHistory;
+import io.nyala.coordinator.security.VisibleQueries;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.PlanPrinter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The content of one statement's page: its figures, its plan, and the timeline of its fragments. */
 final class QueryPage {
     private QueryPage() {}
 
-    /** @param visibleUserName the only user whose statements may be shown, or null for all users */
-    static Map<String, Object> describeQuery(QueryHistory history, String queryId, @Nullable String visibleUserName) {
-        QueryDetail detail = history.findLocalDetail(queryId)
-                .filter(found ->
-                        visibleUserName == null || found.info().getUserName().equals(visibleUserName))
+    static Map<String, Object> describeQuery(VisibleQueries queries, String queryId) {
+        QueryDetail detail = queries.findLocalDetail(queryId)
                 .orElseThrow(() -> new NyalaException(
                         SqlState.UNDEFINED_OBJECT, "the coordinator no longer has the details of this query"));
         Map<String, Object> fields = new HashMap<>();

@@ -6,16 +6,18 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
+import io.nyala.coordinator.security.Authenticator;
+import io.nyala.coordinator.security.VisibleQueries;
 import io.nyala.daemon.LocalSession;
 import io.nyala.daemon.http.Json;
 import io.nyala.daemon.proto.LoginRequest;
 import io.nyala.daemon.proto.PageContent;
 import io.nyala.daemon.proto.PageRequest;
+import io.nyala.daemon.proto.WebUser;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.Role;
-import io.nyala.rpc.ClusterSecret;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
@@ -29,6 +31,7 @@ import java.util.function.Function;
 public final class WebBackend {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_CONCURRENT_REQUESTS = 8;
+    private static final int MAX_CONCURRENT_LOGINS = 128;
     private static final String LIST_QUERIES = """
             SELECT query_id, user_name, text, state, error_message, start_time, elapsed_ms, attempt_count, node_count, scanned_row_count
             FROM system.queries WHERE text NOT IN ($2, $3, $4)
@@ -50,7 +53,7 @@ public final class WebBackend {
     private final ClusterOverview overview;
     private final WebLogins logins;
     private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
-    private final Semaphore loginPermits = new Semaphore(2);
+    private final Semaphore loginPermits = new Semaphore(MAX_CONCURRENT_LOGINS);
 
     public WebBackend(
             RpcTransport transport,
@@ -58,13 +61,13 @@ public final class WebBackend {
             MetadataService metadata,
             Coordinator coordinator,
             ClusterOverview overview,
-            ClusterSecret secret) {
+            Authenticator authenticator) {
         this.transport = transport;
         this.membership = membership;
         this.metadata = metadata;
         this.coordinator = coordinator;
         this.overview = overview;
-        this.logins = new WebLogins(coordinator, secret);
+        this.logins = new WebLogins(authenticator, transport::getLocalIdentity);
     }
 
     /** Returns whether the page itself runs sql. The list of queries and the latency chart omit such statements. */
@@ -73,7 +76,10 @@ public final class WebBackend {
     }
 
     public void registerHandlers() {
-        registerHandler(WebMessageTypes.LOGIN, LoginRequest.parser(), loginPermits, logins::checkPassword);
+        registerHandler(WebMessageTypes.LOGIN, LoginRequest.parser(), loginPermits, logins::logIn);
+        transport.registerHandler(
+                WebMessageTypes.LOGOUT,
+                message -> message.respond(logins.logOut(message.parsePayload(WebUser.parser()))));
         registerHandler(WebMessageTypes.PAGE, PageRequest.parser(), requestPermits, this::computePage);
     }
 
@@ -91,32 +97,39 @@ public final class WebBackend {
     }
 
     private PageContent computePage(PageRequest request) {
-        logins.verifyUser(request.getUser());
+
         String userName = request.getUser().getUserName();
         String argument = request.getArgument();
-        boolean superuser = metadata.getSnapshot()
-                .findRole(userName)
-                .filter(Role::superuser)
-                .isPresent();
-        String visibleUserName = superuser ? null : userName;
+        int visibleRoleId = request.hasVisibleRoleId()
+                ? request.getVisibleRoleId()
+                : getVisibleRoleId(logins.getRole(request.getUser()));
         WorkerInfo queryCoordinator = membership.getView().findWorker(argument.split(":", 2)[0]);
         if (request.getPage().equals("query")
                 && queryCoordinator != null
                 && !queryCoordinator.name().equals(transport.getLocalIdentity().name())) {
             return Futures.awaitResult(transport
                     .getConnection(queryCoordinator.address(), Lane.BULK)
-                    .request(WebMessageTypes.PAGE, request, PageContent.parser(), PEER_TIMEOUT));
+                    .request(
+                            WebMessageTypes.PAGE,
+                            request.toBuilder().setVisibleRoleId(visibleRoleId).build(),
+                            PageContent.parser(),
+                            PEER_TIMEOUT));
         }
+        VisibleQueries queries = new VisibleQueries(coordinator.getQueryHistory(), visibleRoleId, userName);
         Object content = switch (request.getPage()) {
             case "overview" -> overview.collectOverview(metadata.getSnapshot());
             case "queries" -> queryRows(userName, LIST_QUERIES, argument, LIST_QUERIES, LIST_TABLES, COUNT_REPLICAS);
             case "tables" -> queryRows(userName, LIST_TABLES, argument);
             case "replication" -> queryRows(userName, COUNT_REPLICAS);
-            case "query" -> QueryPage.describeQuery(coordinator.getQueryHistory(), argument, visibleUserName);
-            case "cancel" -> coordinator.getQueryHistory().cancelClusterQuery(argument, visibleUserName);
+            case "query" -> QueryPage.describeQuery(queries, argument);
+            case "cancel" -> queries.cancelQuery(argument);
             default -> throw new NyalaException(SqlState.UNDEFINED_OBJECT, "unknown page");
         };
         return PageContent.newBuilder().setJson(Json.format(content)).build();
+    }
+
+    private static int getVisibleRoleId(Role role) {
+        return role.superuser() ? VisibleQueries.ALL_ROLES : role.id();
     }
 
     private List<Map<String, Object>> queryRows(String userName, String sql, String... parameters) {

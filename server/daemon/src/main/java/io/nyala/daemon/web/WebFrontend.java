@@ -1,8 +1,8 @@
 package io.nyala.daemon.web;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.netty.buffer.Unpooled;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -17,18 +17,17 @@ import io.nyala.daemon.proto.WebUser;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.Lane;
-import io.nyala.rpc.Payloads;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.TransportConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,13 +35,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The HTTP side of the web page, on a node of any role. It serves the assets, keeps logins in signed cookies, and asks a
- * worker's WebBackend for everything else, so a page shows what its user may see in SQL.
+ * The HTTP side of the web page, on a node of any role. It serves the assets, and passes each request to the WebBackend
+ * of the worker that holds the login, so a page shows what its user may see in SQL.
  */
 public final class WebFrontend {
     private static final String COOKIE_NAME = "nyala_login";
     private static final Pattern COOKIE =
-            Pattern.compile("(?:^|; *)" + COOKIE_NAME + "=([0-9a-f]{2,1000})\\.([0-9a-f]{64})");
+            Pattern.compile("(?:^|; *)" + COOKIE_NAME + "=((?:[0-9a-f]{2}){1,500})(?:;|$)");
     /** Another site's page cannot set a header without this server's consent, which it never gives. */
     private static final String REQUEST_HEADER = "x-nyala-page";
 
@@ -66,10 +65,7 @@ public final class WebFrontend {
         server.addRoute("GET", "/", _ -> readAsset("index.html"));
         ASSETS.forEach(name -> server.addRoute("GET", "/" + name, _ -> readAsset(name)));
         server.addRoute("POST", "/api/login", request -> callApi(request, this::logIn));
-        server.addRoute(
-                "POST",
-                "/api/logout",
-                request -> callApi(request, _ -> setCookie(createJson(200, Map.of()), "; Max-Age=0")));
+        server.addRoute("POST", "/api/logout", request -> callApi(request, this::logOut));
         server.addRoute("POST", "/api/page", request -> callApi(request, this::fetchPage));
     }
 
@@ -103,22 +99,30 @@ public final class WebFrontend {
         LoginRequest login = LoginRequest.newBuilder()
                 .setUserName(request.parameters().getOrDefault("user", ""))
                 .setPassword(request.parameters().getOrDefault("password", ""))
+                .setClientHost(request.clientHost())
                 .build();
-        byte[] user = requestFromWorker(WebMessageTypes.LOGIN, login, WebUser.parser())
-                .toByteArray();
-        return setCookie(
-                createJson(200, Map.of()),
-                HexFormat.of().formatHex(user) + "." + HexFormat.of().formatHex(signUser(user)));
+        WebUser user = requestFromWorker(chooseWorker(), WebMessageTypes.LOGIN, login, WebUser.parser());
+        return setCookie(createJson(200, Map.of()), HexFormat.of().formatHex(user.toByteArray()));
+    }
+
+    /** Fails if the worker that holds the login does not confirm, because a copy of the cookie would remain valid. */
+    private HttpResponse logOut(HttpRequest request) {
+        readCookie(request)
+                .ifPresent(user -> findIssuer(user)
+                        .ifPresent(
+                                worker -> requestFromWorker(worker, WebMessageTypes.LOGOUT, user, WebUser.parser())));
+        return setCookie(createJson(200, Map.of()), "; Max-Age=0");
     }
 
     private HttpResponse fetchPage(HttpRequest request) {
-        WebUser user = readCookie(request);
+        WebUser user = readCookie(request).orElseThrow(WebFrontend::createLoginError);
+        WorkerInfo worker = findIssuer(user).orElseThrow(WebFrontend::createLoginError);
         PageRequest page = PageRequest.newBuilder()
                 .setUser(user)
                 .setPage(request.parameters().getOrDefault("page", ""))
                 .setArgument(request.parameters().getOrDefault("argument", ""))
                 .build();
-        String content = requestFromWorker(WebMessageTypes.PAGE, page, PageContent.parser())
+        String content = requestFromWorker(worker, WebMessageTypes.PAGE, page, PageContent.parser())
                 .getJson();
         return HttpResponse.create(
                 200,
@@ -127,19 +131,26 @@ public final class WebFrontend {
                         .formatted(Json.format(user.getUserName()), Json.format(config.name()), content));
     }
 
-    private WebUser readCookie(HttpRequest request) {
+    private static Optional<WebUser> readCookie(HttpRequest request) {
         Matcher cookie = COOKIE.matcher(request.headers().getOrDefault("cookie", ""));
-        if (cookie.find() && cookie.group(1).length() % 2 == 0) {
-            byte[] user = HexFormat.of().parseHex(cookie.group(1));
-            if (MessageDigest.isEqual(signUser(user), HexFormat.of().parseHex(cookie.group(2)))) {
-                return Payloads.parse(WebUser.parser(), Unpooled.wrappedBuffer(user));
-            }
+        try {
+            return cookie.find()
+                    ? Optional.of(WebUser.parseFrom(HexFormat.of().parseHex(cookie.group(1))))
+                    : Optional.empty();
+        } catch (InvalidProtocolBufferException _) {
+            return Optional.empty();
         }
-        throw new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "not logged in");
     }
 
-    private byte[] signUser(byte[] user) {
-        return config.secret().computeCode("web login", user);
+    /** Returns the worker that holds the login of user, or nothing if that incarnation has ended. */
+    private Optional<WorkerInfo> findIssuer(WebUser user) {
+        MembershipView members = view.get();
+        return Optional.ofNullable(members.findWorker(user.getWorkerName()))
+                .filter(_ -> !members.isDead(user.getWorkerName(), user.getWorkerIncarnation()));
+    }
+
+    private static NyalaException createLoginError() {
+        return new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "not logged in");
     }
 
     private HttpResponse setCookie(HttpResponse response, String value) {
@@ -149,17 +160,20 @@ public final class WebFrontend {
                         + (config.tls() == null ? "" : "; Secure"));
     }
 
-    /** Sends request to this node if it is a worker, and otherwise to any available one. */
-    private <T> T requestFromWorker(int messageType, MessageLite request, Parser<T> parser) {
+    /** Returns this node if it is a worker, and otherwise any available one. */
+    private WorkerInfo chooseWorker() {
         MembershipView members = view.get();
         List<WorkerInfo> available = members.getAvailableWorkers();
         WorkerInfo worker = members.findWorker(config.name());
         if (worker == null && available.isEmpty()) {
             throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "node " + config.name() + " knows of no live worker");
         }
-        worker = worker != null
+        return worker != null
                 ? worker
                 : available.get(ThreadLocalRandom.current().nextInt(available.size()));
+    }
+
+    private <T> T requestFromWorker(WorkerInfo worker, int messageType, MessageLite request, Parser<T> parser) {
         return Futures.awaitResult(transport
                 .getConnection(worker.address(), Lane.BULK)
                 .request(messageType, request, parser, REQUEST_TIMEOUT));

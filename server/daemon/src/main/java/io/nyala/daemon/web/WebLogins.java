@@ -3,54 +3,100 @@ package io.nyala.daemon.web;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.Coordinator;
+import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.daemon.proto.LoginRequest;
 import io.nyala.daemon.proto.WebUser;
-import io.nyala.rpc.ClusterSecret;
+import io.nyala.metadata.Role;
+import io.nyala.rpc.NodeIdentity;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
-/** Checks web logins against the SQL roles. A login is bound to the role's current password. */
+/**
+ * The web logins that this worker has issued. They exist only in its memory, so a logout needs no other node, and a
+ * failure can end a login but never revive one. Thread-safe.
+ */
 final class WebLogins {
     private static final Duration LOGIN_VALIDITY = Duration.ofHours(8);
     private static final int MAX_PASSWORD_LENGTH = 1024;
+    private static final int MAX_LOGIN_COUNT = 10_000;
+    private static final int TOKEN_BYTES = 32;
 
-    private final Coordinator coordinator;
-    private final ClusterSecret secret;
+    private record Login(int roleId, ScramVerifier verifier, Instant expiry) {}
 
-    WebLogins(Coordinator coordinator, ClusterSecret secret) {
-        this.coordinator = coordinator;
-        this.secret = secret;
+    private final Authenticator authenticator;
+    private final Supplier<NodeIdentity> localIdentity;
+    private final SecureRandom random = new SecureRandom();
+    /** Bounds the processor time that clients without a login can take. */
+    private final Semaphore hashPermits = new Semaphore(2);
+    /** Oldest first. */
+    private final SequencedMap<WebUser, Login> logins = new LinkedHashMap<>();
+
+    WebLogins(Authenticator authenticator, Supplier<NodeIdentity> localIdentity) {
+        this.authenticator = authenticator;
+        this.localIdentity = localIdentity;
     }
 
-    void verifyUser(WebUser user) {
-        if (user.getExpirySeconds() < Instant.now().getEpochSecond()
-                || coordinator
-                        .findVerifier(user.getUserName())
-                        .map(this::digestVerifier)
-                        .filter(user.getPasswordDigest()::equals)
-                        .isEmpty()) {
-            throw new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the login has expired");
-        }
-    }
-
-    WebUser checkPassword(LoginRequest login) {
-        ScramVerifier verifier = coordinator
-                .findVerifier(login.getUserName())
-                .orElseGet(() -> ScramVerifier.createUnmatchable(login.getUserName(), new byte[1]));
-        if (login.getPassword().length() > MAX_PASSWORD_LENGTH || !verifier.matchesPassword(login.getPassword())) {
-            throw new NyalaException(SqlState.INVALID_PASSWORD, "wrong user name or password");
-        }
-        return WebUser.newBuilder()
-                .setUserName(login.getUserName())
-                .setPasswordDigest(digestVerifier(verifier))
-                .setExpirySeconds(Instant.now().plus(LOGIN_VALIDITY).getEpochSecond())
+    WebUser logIn(LoginRequest request) {
+        ScramVerifier verifier = authenticator.getVerifier(request.getUserName());
+        Role role = authenticator
+                .finishLogin(
+                        request.getUserName(),
+                        request.getClientHost(),
+                        verifier,
+                        matchesPassword(verifier, request.getPassword()))
+                .orElseThrow(() -> new NyalaException(SqlState.INVALID_PASSWORD, "wrong user name or password"));
+        byte[] token = new byte[TOKEN_BYTES];
+        random.nextBytes(token);
+        NodeIdentity identity = localIdentity.get();
+        WebUser user = WebUser.newBuilder()
+                .setUserName(role.name())
+                .setWorkerName(identity.name())
+                .setWorkerIncarnation(identity.incarnation())
+                .setToken(ByteString.copyFrom(token))
                 .build();
+        synchronized (this) {
+            logins.put(user, new Login(role.id(), verifier, Instant.now().plus(LOGIN_VALIDITY)));
+            if (logins.size() > MAX_LOGIN_COUNT) {
+                logins.pollFirstEntry();
+            }
+        }
+        return user;
     }
 
-    private ByteString digestVerifier(ScramVerifier verifier) {
-        return ByteString.copyFrom(
-                secret.computeCode("web password", verifier.storedKey().toByteArray()));
+    synchronized WebUser logOut(WebUser user) {
+        logins.remove(user);
+        return WebUser.getDefaultInstance();
+    }
+
+    /** Throws if the login has ended, or if its role has been dropped, may not log in or has another password. */
+    Role getRole(WebUser user) {
+        return findLogin(user)
+                .filter(login -> login.expiry().isAfter(Instant.now())
+                        && user.getWorkerIncarnation() == localIdentity.get().incarnation())
+                .flatMap(login -> authenticator
+                        .findRole(user.getUserName(), login.verifier())
+                        .filter(role -> role.id() == login.roleId()))
+                .orElseThrow(
+                        () -> new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the login has ended"));
+    }
+
+    private synchronized Optional<Login> findLogin(WebUser user) {
+        return Optional.ofNullable(logins.get(user));
+    }
+
+    private boolean matchesPassword(ScramVerifier verifier, String password) {
+        hashPermits.acquireUninterruptibly();
+        try {
+            return password.length() <= MAX_PASSWORD_LENGTH && verifier.matchesPassword(password);
+        } finally {
+            hashPermits.release();
+        }
     }
 }

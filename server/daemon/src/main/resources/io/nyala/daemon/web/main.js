@@ -1,5 +1,5 @@
 import { renderOverview } from "./overview.js";
-import { renderQueries, renderQuery } from "./queries.js";
+import { keepRowOrder, renderQueries, renderQuery } from "./queries.js";
 import { renderReplication, renderTables } from "./tables.js";
 
 const PAGES = new Map([
@@ -10,6 +10,8 @@ const PAGES = new Map([
   ["replication", { render: renderReplication, refreshSeconds: 30 }],
 ]);
 const FILTER_DELAY_MILLIS = 300;
+/** Longer than the time between aiming at a button and clicking it. */
+const MOVED_BUTTON_DELAY_MILLIS = 1500;
 
 const [navigation, identity, logout, errorBanner, login, filter, content] = [
   "navigation",
@@ -22,6 +24,7 @@ const [navigation, identity, logout, errorBanner, login, filter, content] = [
 ].map((id) => document.getElementById(id));
 let refreshTimer;
 let refreshCount = 0;
+let shownQueries = [];
 
 async function callApi(path, parameters) {
   const response = await fetch(`api/${path}`, {
@@ -47,7 +50,25 @@ function showError(message) {
 function showLogin() {
   [navigation.hidden, filter.hidden, login.hidden] = [true, true, false];
   content.replaceChildren();
+  shownQueries = [];
   login.elements.user.focus();
+}
+
+/** Returns the Cancel buttons by their row index. */
+function findCancelButtons() {
+  const buttons = [...content.querySelectorAll("tr [data-cancel]")];
+  return new Map(buttons.map((button) => [button.closest("tr").rowIndex, button]));
+}
+
+/** Briefly disables each Cancel button whose row has just shown another query's button. */
+function disableMovedButtons(oldButtons) {
+  for (const [rowIndex, button] of findCancelButtons()) {
+    const oldButton = oldButtons.get(rowIndex);
+    if (oldButton && (oldButton.disabled || oldButton.dataset.cancel !== button.dataset.cancel)) {
+      button.disabled = true;
+      setTimeout(() => (button.disabled = false), MOVED_BUTTON_DELAY_MILLIS);
+    }
+  }
 }
 
 function showPage(name, page, answer) {
@@ -58,7 +79,13 @@ function showPage(name, page, answer) {
     link.ariaCurrent = link.hash === `#${page.section ?? name}` ? "page" : null;
   }
   const scrollTop = content.querySelector(".scroll")?.scrollTop;
-  content.replaceChildren(...page.render(answer.content).filter(Boolean));
+  if (name === "queries") {
+    // No row moves under the pointer.
+    shownQueries = content.matches(":hover") ? keepRowOrder(shownQueries, answer.content) : answer.content;
+  }
+  const oldButtons = findCancelButtons();
+  content.replaceChildren(...page.render(name === "queries" ? shownQueries : answer.content).filter(Boolean));
+  disableMovedButtons(oldButtons);
   content.querySelector(".scroll")?.scrollTo(0, scrollTop);
 }
 
@@ -101,18 +128,20 @@ login.addEventListener("submit", (event) => {
   login.elements.password.value = "";
 });
 logout.addEventListener("click", () => runAction("logout", {}));
-content.addEventListener("click", ({ target }) => {
-  if (target.dataset.cancel) {
+content.addEventListener("click", ({ target, detail: clickCount }) => {
+  if (target.dataset.cancel && clickCount <= 1) {
     target.disabled = true;
     runAction("page", { page: "cancel", argument: target.dataset.cancel });
   }
 });
 filter.addEventListener("input", () => {
+  shownQueries = [];
   clearTimeout(refreshTimer);
   refreshTimer = setTimeout(refreshPage, FILTER_DELAY_MILLIS);
 });
 window.addEventListener("hashchange", () => {
   filter.value = "";
+  shownQueries = [];
   content.replaceChildren();
   refreshPage();
 });

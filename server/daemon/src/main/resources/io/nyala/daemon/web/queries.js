@@ -1,6 +1,7 @@
 import { createTimeline } from "./charts.js";
 import * as dom from "./dom.js";
 
+const MAX_ROW_COUNT = 200;
 const STATE_CLASSES = { running: "color-0", finished: "good", failed: "bad", canceled: "warning" };
 
 function createState(query) {
@@ -11,12 +12,16 @@ function createState(query) {
   );
 }
 
-/** main.js handles the click. */
+/** main.js handles the click. The button of a finished query is invisible, so that all rows have the same height. */
 function createCancelButton(query) {
-  return (
-    query.state === "running" &&
-    dom.createElement("button", { type: "button", "data-cancel": query.query_id }, "Cancel")
-  );
+  const attributes = query.state === "running" ? { "data-cancel": query.query_id } : { class: "invisible" };
+  return dom.createElement("button", { type: "button", ...attributes }, "Cancel");
+}
+
+/** Returns queries in the row order of shownQueries, followed by the new ones. A row that has left the list stays. */
+export function keepRowOrder(shownQueries, queries) {
+  const queriesById = new Map([...shownQueries, ...queries].map((query) => [query.query_id, query]));
+  return [...queriesById.values()].slice(0, MAX_ROW_COUNT);
 }
 
 export function renderQueries(queries) {

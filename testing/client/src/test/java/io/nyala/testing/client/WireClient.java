@@ -22,6 +22,8 @@ import java.util.List;
 final class WireClient implements AutoCloseable {
     static final int PROTOCOL_VERSION = 3 << 16;
 
+    private static final String CLIENT_FIRST = "n=,r=nonce";
+
     private final Socket socket;
     private final DataInputStream input;
 
@@ -80,14 +82,19 @@ final class WireClient implements AutoCloseable {
         socket.shutdownOutput();
     }
 
-    /** Returns the last message of the startup, which is ReadyForQuery if the login succeeded. */
-    String logIn(String userName, String password, String... parameters) throws IOException {
+    /** Returns the server-first message. */
+    String startScramExchange(String userName, String... parameters) throws IOException {
         sendBytes(encodeStartup(PROTOCOL_VERSION, "user", userName, encodeFields((Object[]) parameters), ""));
         readMessage();
-        String clientFirst = "n=,r=nonce";
-        byte[] initialResponse = ("n,," + clientFirst).getBytes(UTF_8);
+
+        byte[] initialResponse = ("n,," + CLIENT_FIRST).getBytes(UTF_8);
         sendBytes(encodeMessage('p', "SCRAM-SHA-256", initialResponse.length, initialResponse));
-        String serverFirst = new String(readMessage().body(), UTF_8).substring(4);
+        return new String(readMessage().body(), UTF_8).substring(4);
+    }
+
+    /** Returns the last message of the startup, which is ReadyForQuery if the login succeeded. */
+    String logIn(String userName, String password, String... parameters) throws IOException {
+        String serverFirst = startScramExchange(userName, parameters);
         String[] attributes = serverFirst.split(",", -1);
         ScramMechanism mechanism = ScramMechanism.SCRAM_SHA_256;
         byte[] clientKey = ScramFunctions.clientKey(
@@ -102,7 +109,7 @@ final class WireClient implements AutoCloseable {
         byte[] signature = ScramFunctions.clientSignature(
                 mechanism,
                 ScramFunctions.storedKey(mechanism, clientKey),
-                clientFirst + "," + serverFirst + "," + clientFinal);
+                CLIENT_FIRST + "," + serverFirst + "," + clientFinal);
         sendBytes(encodeMessage(
                 'p',
                 (clientFinal + ",p="

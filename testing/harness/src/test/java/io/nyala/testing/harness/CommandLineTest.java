@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.cli.ConnectionOptions;
 import io.nyala.cli.NyalaCommand;
+import io.nyala.cli.VerifyingSocketFactory;
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.PortReservation;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +20,11 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,13 +45,13 @@ class CommandLineTest {
     private record Outcome(int status, String output) {}
 
     @AfterEach
-    void stopCluster() throws IOException {
+    void stopCluster() throws Exception {
         runCommand("cluster", "stop", "--dir", directory.toString());
         ports.close();
     }
 
     @Test
-    void clusterWithTlsKeepsItsDataAcrossAStop() throws IOException, SQLException {
+    void clusterWithTlsKeepsItsDataAcrossAStop() throws Exception {
         String root = directory.toString();
         String parentPid = "parent-pid=" + ProcessHandle.current().pid();
         String basePort = Integer.toString(ports.getBasePort());
@@ -75,6 +80,8 @@ class CommandLineTest {
         assertThat(runCommand("sql", "--url", verifiedUrl, "-c", "CREATE TABLE kept AS SELECT 42 AS answer")
                         .status())
                 .isZero();
+        checkCertificateVerification(url);
+        checkCloseNotify(url);
         String boundUrl = url.replaceFirst(
                 "postgresql://(.*):(.*)@(.*)", "jdbc:postgresql://$3?user=$1&password=$2&channelBinding=require");
         try (Connection connection = DriverManager.getConnection(boundUrl)) {
@@ -177,6 +184,38 @@ class CommandLineTest {
             return new Outcome(status, output.toString(StandardCharsets.UTF_8));
         } finally {
             System.setOut(originalOutput);
+        }
+    }
+
+    private void checkCertificateVerification(String url) throws Exception {
+        Path foreignDirectory = directory.resolve("foreign");
+        runCommand("certificate", "create", "--dir", foreignDirectory.toString(), "localhost");
+        for (String mode : List.of("allow", "prefer", "require", "verify-ca")) {
+            String prefix = url + "?sslmode=" + mode + "&sslrootcert=";
+            ConnectionOptions.openConnection(prefix + directory.resolve("tls/authority.pem"), "test")
+                    .close();
+            assertThatThrownBy(
+                            () -> ConnectionOptions.openConnection(
+                                    prefix + foreignDirectory.resolve("authority.pem"), "test"),
+                            mode)
+                    .isInstanceOf(SQLException.class);
+        }
+    }
+
+    /** Sends a CancelRequest over TLS 1.2, where the type of a record is not encrypted, and expects an alert record. */
+    private void checkCloseNotify(String url) throws Exception {
+        Properties properties = new Properties();
+        properties.setProperty(
+                "sslrootcert", directory.resolve("tls/authority.pem").toString());
+        URI uri = URI.create(url);
+        try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+            socket.getOutputStream().write(HexFormat.of().parseHex("0000000804d2162f"));
+            assertThat(socket.getInputStream().read()).isEqualTo('S');
+            SSLSocket tlsSocket = (SSLSocket)
+                    new VerifyingSocketFactory(properties).createSocket(socket, uri.getHost(), uri.getPort(), false);
+            tlsSocket.setEnabledProtocols(new String[] {"TLSv1.2"});
+            tlsSocket.getOutputStream().write(HexFormat.of().parseHex("0000001004d2162e0000000000000000"));
+            assertThat(socket.getInputStream().read()).isEqualTo(21);
         }
     }
 }

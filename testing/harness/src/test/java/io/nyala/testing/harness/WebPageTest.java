@@ -95,6 +95,21 @@ class WebPageTest {
     }
 
     @Test
+    void logoutEndsTheLoginOnEveryNode() throws Exception {
+        String cookie = logIn("analyst", "analyst-password");
+        String otherCookie = logIn("analyst", "analyst-password");
+        assertThat(post("worker-2", "page", "page=overview", cookie).statusCode())
+                .isEqualTo(200);
+        assertThat(post("catalog-1", "logout", "", cookie).statusCode()).isEqualTo(200);
+        for (String nodeName : List.of("worker-1", "worker-2", "catalog-1")) {
+            assertThat(post(nodeName, "page", "page=overview", cookie).statusCode())
+                    .isEqualTo(401);
+            assertThat(post(nodeName, "page", "page=overview", otherCookie).statusCode())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
     void hidesTheDetailsOfAnotherUsersStatement() throws Exception {
         String form = "page=query&argument="
                 + cluster.executeSql(
@@ -143,7 +158,12 @@ class WebPageTest {
     }
 
     private static HttpResponse<String> post(String path, String form, String cookie) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(getUrl("worker-1") + "/api/" + path))
+        return post("worker-1", path, form, cookie);
+    }
+
+    private static HttpResponse<String> post(String nodeName, String path, String form, String cookie)
+            throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(getUrl(nodeName) + "/api/" + path))
                 .header("X-Nyala-Page", "1")
                 .header("Cookie", cookie)
                 .POST(HttpRequest.BodyPublishers.ofString(form))

@@ -1,0 +1,67 @@
+package io.nyala.coordinator.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.nyala.common.Futures;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.Role;
+import io.nyala.rpc.ClusterSecret;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Decides the logins of SQL clients and of the web page. An unknown user is treated like a wrong password. Thread-safe. */
+public final class Authenticator {
+    private final MetadataService metadata;
+    private final ClusterSecret secret;
+    private final LoginThrottle throttle = new LoginThrottle();
+
+    public Authenticator(MetadataService metadata, ClusterSecret secret) {
+        this.metadata = metadata;
+        this.secret = secret;
+    }
+
+    /**
+     * Returns the verifier of userName. If that role is absent, has no password or cannot log in, returns one that no
+     * password matches, and that is the same on every worker and after every restart.
+     */
+    public ScramVerifier getVerifier(String userName) {
+        ScramVerifier unmatchable =
+                ScramVerifier.createUnmatchable(secret.computeCode("unknown user", userName.getBytes(UTF_8)));
+        // The unmatchable verifier is parsed too, so that both cases take the same time.
+        String text = unmatchable.toString();
+        return ScramVerifier.parseText(
+                        findLoginRole(userName).map(Role::scramVerifier).orElse(text))
+                .orElse(unmatchable);
+    }
+
+    /**
+     * Returns the role if isPasswordValid and the role still has verifier, which a client may have obtained a minute
+     * ago. Blocks for some seconds after repeated failures.
+     */
+    public Optional<Role> finishLogin(
+            String userName, String clientHost, ScramVerifier verifier, boolean isPasswordValid) {
+        Duration delay = throttle.recordAttempt(userName, clientHost, isPasswordValid, System.nanoTime());
+        if (delay.isPositive()) {
+            Futures.awaitResult(
+                    new CompletableFuture<Boolean>().completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS));
+        }
+        return isPasswordValid ? findRole(userName, verifier) : Optional.empty();
+    }
+
+    /** Returns the role named userName if it can log in and its password has verifier. */
+    public Optional<Role> findRole(String userName, ScramVerifier verifier) {
+        return findLoginRole(userName)
+                .filter(role -> Optional.ofNullable(role.scramVerifier())
+                        .flatMap(ScramVerifier::parseText)
+                        .equals(Optional.of(verifier)));
+    }
+
+    /** Sees every acknowledged change of roles, or the last known roles if the fence cannot be reached. */
+    private Optional<Role> findLoginRole(String userName) {
+        return Futures.awaitResult(metadata.getFencedSnapshot(0, true))
+                .findRole(userName)
+                .filter(Role::canLogin);
+    }
+}

@@ -1,0 +1,41 @@
+package io.nyala.coordinator.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoginThrottleTest {
+    private final LoginThrottle throttle = new LoginThrottle();
+
+    @Test
+    void delayDoublesUpToFourSecondsAndEndsWithASuccess() {
+        long nowNanos = 0;
+        List<Long> delays = new ArrayList<>();
+        for (int index = 0; index < 11; index++) {
+            Duration delay = throttle.recordAttempt("kim", "host", index == 9, nowNanos);
+            nowNanos += delay.toNanos();
+            delays.add(delay.toMillis());
+        }
+        assertThat(delays).containsExactly(0L, 0L, 0L, 250L, 500L, 1000L, 2000L, 4000L, 4000L, 4000L, 0L);
+    }
+
+    @Test
+    void concurrentAttemptsQueueAndThenAreRefusedEvenIfValid() {
+        List<Long> delays = IntStream.range(0, 11)
+                .mapToObj(_ -> throttle.recordAttempt("kim", "host", false, 0).toMillis())
+                .toList();
+        assertThat(delays).endsWith(7750L, 11_750L, 15_750L, 19_750L);
+        assertThatThrownBy(() -> throttle.recordAttempt("kim", "host", true, 0))
+                .hasMessageContaining("too many failed logins");
+        assertThat(throttle.recordAttempt("kim", "other host", true, 0)).isZero();
+        assertThat(throttle.recordAttempt("lee", "host", true, 0)).isZero();
+        assertThat(throttle.recordAttempt(
+                        "kim", "host", true, Duration.ofHours(1).toNanos()))
+                .isZero();
+    }
+}

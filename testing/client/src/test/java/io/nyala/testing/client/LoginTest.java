@@ -1,0 +1,107 @@
+package io.nyala.testing.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoginTest extends ClientTestBase {
+    /** A mapped space, characters that Unicode 3.2 lacks, an empty result, mixed directions, and plain normalization. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "x\u200By",
+                "\u2151x",
+                "\u1D2Ex",
+                "\u00AD\u00AD",
+                "\u2136x",
+                "\u05D0\u00A0x",
+                "\uFB01\u00A0e\u0301",
+                "\u00AA\u0007",
+                "\u0340\u00AA"
+            })
+    void psqlLogsInWithEveryAcceptedPassword(String password) throws Exception {
+        execute("CREATE USER " + schemaName + " PASSWORD '" + password + "'");
+        assertThat(logInWithPsql(password)).isEqualTo(new ProcessResult(0, schemaName + "\n"));
+    }
+
+    @Test
+    void psqlChangesAPassword() throws Exception {
+        execute("CREATE USER " + schemaName);
+        // Without a controlling terminal, psql reads the password from its input.
+        runClient(
+                "new secret\nnew secret\n",
+                "setsid",
+                "--wait",
+                "psql",
+                "--no-psqlrc",
+                "-c",
+                "\\password " + schemaName);
+        assertThat(logInWithPsql("new secret").exitStatus()).isZero();
+    }
+
+    @Test
+    void refusesAnMd5Hash() {
+        assertFails("CREATE USER " + schemaName + " PASSWORD 'md5" + "0a".repeat(16) + "'", "0A000");
+    }
+
+    @Test
+    void workersSendOneSaltForAnUnknownUser() throws IOException {
+        assertThat(readSalt(0, "absent"))
+                .isEqualTo(readSalt(1, "absent"))
+                .isNotEqualTo(readSalt(0, "also absent"))
+                .hasSameSizeAs(readSalt(0, "admin"));
+    }
+
+    @Test
+    void delaysRepeatedFailuresOfAnUnknownUser() {
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < 5; index++) {
+            assertThatThrownBy(() -> openConnection(0, Map.of("user", schemaName)))
+                    .hasFieldOrPropertyWithValue("SQLState", "28P01");
+        }
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(750));
+    }
+
+    @Test
+    void roleCreatedAgainSeesNoStatementOfTheDroppedOne() throws SQLException {
+        String listQuery = "SELECT count(*) FROM system.queries WHERE text = 'SELECT 4711'";
+        Map<String, String> login = Map.of("user", schemaName, "password", "secret");
+        execute("CREATE USER " + schemaName + " PASSWORD 'secret'");
+        try (Connection user = openConnection(1, login)) {
+            query(user, "SELECT 4711");
+            assertThat(query(user, listQuery)).containsExactly("1");
+        }
+        execute("DROP ROLE " + schemaName, "CREATE USER " + schemaName + " PASSWORD 'secret'");
+        try (Connection user = openConnection(2, login)) {
+            assertThat(query(user, listQuery)).containsExactly("0");
+        }
+    }
+
+    private ProcessResult logInWithPsql(String password) throws IOException, InterruptedException {
+        String encodedPassword = URLEncoder.encode(password, UTF_8).replace("+", "%20");
+        return runClient(
+                "",
+                "psql",
+                "-XAt",
+                "-c",
+                "SELECT current_user",
+                "postgresql:///?user=" + schemaName + "&password=" + encodedPassword);
+    }
+
+    private static String readSalt(int workerIndex, String userName) throws IOException {
+        try (WireClient client = new WireClient(URI.create(cluster.getSqlUrl(workerIndex)))) {
+            return client.startScramExchange(userName).split(",", -1)[1];
+        }
+    }
+}
