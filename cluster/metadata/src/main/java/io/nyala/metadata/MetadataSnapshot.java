@@ -78,6 +78,12 @@ public interface MetadataSnapshot {
 
     Collection<ReplicaSet> getReplicaSets();
 
+    /** Returns the files that have left their tables and have no deletion record yet. */
+    List<Manifest> getRetiredManifests();
+
+    /** Whether workerName has left the replica set, and the deletion record for its copies is still to come. */
+    boolean isReleasePending(int replicaSetId, String workerName);
+
     /** Returns ACTIVE for an unknown name. */
     WorkerLifecycle getWorkerLifecycle(String workerName);
 

@@ -43,4 +43,7 @@ public sealed interface Operation extends Change {
 
     /** Raises the cluster's FeatureLevel. A lower level is ignored. */
     record RaiseFeatureLevel(int level) implements Operation {}
+
+    /** Like BeginEpoch, and adds epochId to the lineage. forced aborts the open writes without deleting their files. */
+    record StartEpoch(long epochId, boolean forced) implements Operation {}
 }

@@ -105,6 +105,7 @@ public final class ChangeReader {
             case SET_EXTENSION ->
                 new Change.SetExtension(in.readInt(), in.readInt(), in.readBytes(), (ByteString)
                         ValueCodec.decodeValue(in.readBytes()));
+            case START_EPOCH -> new Operation.StartEpoch(in.readLong(), in.readBoolean());
             case RAISE_FEATURE_LEVEL -> new Operation.RaiseFeatureLevel(in.readInt());
         };
     }

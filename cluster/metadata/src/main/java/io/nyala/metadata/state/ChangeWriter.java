@@ -156,6 +156,7 @@ public final class ChangeWriter {
             case Operation.SetWitnesses o -> List.of(ChangeTag.SET_WITNESSES, o.workerNames());
             case Operation.ConfirmWitnesses o -> List.of(ChangeTag.CONFIRM_WITNESSES, o.sinceVersion());
             case Operation.BeginEpoch _ -> List.of(ChangeTag.BEGIN_EPOCH);
+            case Operation.StartEpoch o -> List.of(ChangeTag.START_EPOCH, o.epochId(), o.forced());
             case Operation.RaiseFeatureLevel o -> List.of(ChangeTag.RAISE_FEATURE_LEVEL, o.level());
         };
     }

@@ -13,6 +13,7 @@ import io.nyala.metadata.manifest.FileSelector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.pcollections.TreePMap;
 
 /**
  * Builds the successor of a state, deterministically and without I/O. The catalog gives it a commit's changes and
@@ -147,10 +148,22 @@ public final class MetadataEditor {
             case Operation.SetWitnesses set -> setWitnesses(set.workerNames());
             case Operation.ConfirmWitnesses confirm -> confirmWitnesses(confirm.sinceVersion());
             case Operation.RaiseFeatureLevel raise -> new ExtensionEditor(state).raiseFeatureLevel(raise.level());
+            case Operation.StartEpoch start -> startEpoch(start);
             case Operation.BeginEpoch _ -> {
                 state.epoch++;
                 state.nextWriteId += EPOCH_ID_GAP;
             }
+        }
+    }
+
+    private void startEpoch(Operation.StartEpoch start) {
+        long firstOpenWriteId = state.openWrites.isEmpty() ? state.nextWriteId : state.openWrites.firstKey();
+        state.lineage = state.lineage.appendEpoch(
+                start.epochId(), start.forced(), state.version, firstOpenWriteId, state.nextWriteId);
+        state.epoch++;
+        state.nextWriteId = state.lineage.epochs().getLast().firstWriteId();
+        if (start.forced()) {
+            state.openWrites = TreePMap.empty();
         }
     }
 

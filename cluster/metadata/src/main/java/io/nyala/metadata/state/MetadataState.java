@@ -7,6 +7,7 @@ import io.nyala.metadata.Extensions;
 import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Grant;
+import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Relation;
@@ -17,6 +18,7 @@ import io.nyala.metadata.ViewMetadata;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.manifest.PackedManifest;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.Values;
@@ -48,6 +50,7 @@ public final class MetadataState implements MetadataSnapshot {
     long version;
     long chainHash;
     long epoch;
+    Lineage lineage = Lineage.EMPTY;
     int featureLevel = FeatureLevel.MINIMUM;
     Extensions clusterExtensions = Extensions.EMPTY;
     int nextObjectId = FIRST_OBJECT_ID;
@@ -87,6 +90,7 @@ public final class MetadataState implements MetadataSnapshot {
         version = base.version;
         chainHash = base.chainHash;
         epoch = base.epoch;
+        lineage = base.lineage;
         featureLevel = base.featureLevel;
         clusterExtensions = base.clusterExtensions;
         nextObjectId = base.nextObjectId;
@@ -139,6 +143,10 @@ public final class MetadataState implements MetadataSnapshot {
 
     public long getEpoch() {
         return epoch;
+    }
+
+    public Lineage getLineage() {
+        return lineage;
     }
 
     public LogPosition getPosition() {
@@ -298,6 +306,21 @@ public final class MetadataState implements MetadataSnapshot {
     }
 
     @Override
+    public List<Manifest> getRetiredManifests() {
+        return retirements.values().stream()
+                .flatMap(retirement -> retirement.manifests().stream())
+                .<Manifest>map(PackedManifest::new)
+                .toList();
+    }
+
+    @Override
+    public boolean isReleasePending(int replicaSetId, String workerName) {
+        FileDeletion.ReleasedReplicas released = new FileDeletion.ReleasedReplicas(replicaSetId, workerName);
+        return retirements.values().stream()
+                .anyMatch(retirement -> retirement.replicas().contains(released));
+    }
+
+    @Override
     public WorkerLifecycle getWorkerLifecycle(String workerName) {
         return workerLifecycles.getOrDefault(workerName, WorkerLifecycle.ACTIVE);
     }
@@ -314,7 +337,7 @@ public final class MetadataState implements MetadataSnapshot {
 
     @Override
     public boolean isWriteClosed(long writeId) {
-        return writeId < nextWriteId && !openWrites.containsKey(writeId);
+        return writeId < nextWriteId && !openWrites.containsKey(writeId) && !lineage.isWriteUnknown(writeId);
     }
 
     @Override

@@ -16,14 +16,20 @@ final class RootSections {
     private static final int FEATURE_LEVEL = 1;
     private static final int CLUSTER_EXTENSIONS = 2;
     private static final int OBJECT_EXTENSIONS = 3;
+    private static final int LINEAGE = 4;
 
     private RootSections() {}
 
     static Map<Integer, ByteString> encodeSections(MetadataState state) {
         return Map.of(
-                FEATURE_LEVEL, encodeField(state.featureLevel),
-                CLUSTER_EXTENSIONS, encodeField(state.clusterExtensions),
-                OBJECT_EXTENSIONS, encodeField(collectObjectExtensions(state)));
+                FEATURE_LEVEL,
+                encodeField(state.featureLevel),
+                CLUSTER_EXTENSIONS,
+                encodeField(state.clusterExtensions),
+                OBJECT_EXTENSIONS,
+                encodeField(collectObjectExtensions(state)),
+                LINEAGE,
+                state.lineage.encode());
     }
 
     static void decodeSection(int tag, ByteString section, MetadataState state) {
@@ -34,6 +40,7 @@ final class RootSections {
             case OBJECT_EXTENSIONS ->
                 in.readMap(in::readInt, in::readExtensions)
                         .forEach((objectId, extensions) -> restoreExtensions(state, objectId, extensions));
+            case LINEAGE -> state.lineage = Lineage.decode(section);
             default -> {}
         }
     }
