@@ -1,5 +1,6 @@
 package io.nyala.storage;
 
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.TableMetadata;
@@ -15,6 +16,12 @@ import java.util.concurrent.Executor;
 public interface FileStore {
     /** Returns where this worker keeps its replica of the file, whether or not it has one. */
     Path getLocalPath(long fileId);
+
+    /**
+     * Whether this incarnation of worker, a member of the file's replica set, has confirmed that it holds the file. It has
+     * not while it is starting or restoring, or if its replica is damaged. Takes no lock, and costs two hash lookups.
+     */
+    boolean isReplicaConfirmed(WorkerInfo worker, DataFile file);
 
     /**
      * Opens this worker's replica. Opening it and reading from it throw ReplicaFailureException, and start a repair,
@@ -38,14 +45,14 @@ public interface FileStore {
     CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content);
 
     /**
-     * Links the Parquet tree at relativePath under each worker's import directory into the store, and adds missing
+     * Links or copies a Parquet tree of each worker's import directory into the store, and adds missing
      * replicas. The caller commits the result together with writeId, or aborts writeId. Cancelling the future stops
      * the import.
      *
      * @param parser parses the values of column=value directories
      */
     CompletableFuture<Change.AddFiles> importFiles(
-            TableMetadata table, String relativePath, long writeId, ValueParser parser);
+            TableMetadata table, ImportOptions options, long writeId, ValueParser parser);
 
     /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
     Executor getFileExecutor();

@@ -1,5 +1,6 @@
 package io.nyala.storage;
 
+import io.nyala.health.WorkerInfo;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -36,6 +37,11 @@ public final class LocalFileStore implements FileStore {
     }
 
     @Override
+    public boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
+        return true;
+    }
+
+@Override
     public OpenFile openLocalFile(DataFile file) {
         return opener.openFile(
                 getLocalPath(file.fileId()),
@@ -70,7 +76,7 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public CompletableFuture<Change.AddFiles> importFiles(
-            TableMetadata table, String relativePath, long writeId, ValueParser parser) {
+            TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
         return CompletableFuture.failedFuture(
                 new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "importing files requires a cluster"));
     }

@@ -1,5 +1,14 @@
 package io.nyala.storage;
 
+import java.util.ArrayList;
+import io.nyala.storage.maintenance.GuardedMetadataService;
+import io.nyala.common.MonotonicClock;
+import io.nyala.storage.external.MovedSources;
+import io.nyala.rpc.Registration;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaReports;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.health.WorkerInfo;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.Change;
@@ -42,6 +51,10 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final ExecutorService fileExecutor =
             ThreadPools.createOnDemandPool("storage-file", Runtime.getRuntime().availableProcessors());
 
+    private final SuspectReplicas suspects = new SuspectReplicas();
+    private final List<Registration> registrations = new ArrayList<>();
+    private final ReplicaReports reports;
+    private final GuardedMetadataService guardedMetadata;
     private final ReplicaCopier copier;
     private final FileReplicator replicator;
     private final RemoteFileCache cache;
@@ -50,9 +63,12 @@ public final class StorageService implements FileStore, AutoCloseable {
     private StorageService(StorageConfig config, Peers peers) throws IOException {
         this.peers = peers;
         directory = new ReplicaDirectory(config.dataDirectory());
-        copier = new ReplicaCopier(config, peers, directory, blockingExecutor);
+        ReplicaPins pins = new ReplicaPins(MonotonicClock.SYSTEM);
+        copier = new ReplicaCopier(config, peers, directory, suspects, pins, blockingExecutor);
+        reports = new ReplicaReports(peers, suspects);
+        guardedMetadata = new GuardedMetadataService(peers, copier);
         replicator = new FileReplicator(peers, directory, copier);
-        maintenance = new Maintenance(config, peers, directory, copier, blockingExecutor);
+        maintenance = new Maintenance(config, peers, directory, copier, suspects, reports, pins, blockingExecutor);
         cache = new RemoteFileCache(
                 new FileDownloader(peers, directory),
                 opener,
@@ -67,15 +83,28 @@ public final class StorageService implements FileStore, AutoCloseable {
             throws IOException {
         StorageService service = new StorageService(config, new Peers(transport, membership, metadata));
         service.copier.registerHandler();
-        new ReplicaServer(service.directory, service.maintenance::reportReplica)
+        new ReplicaServer(service.directory, service.suspects::addFile)
                 .registerHandlers(transport, service.blockingExecutor);
-        service.maintenance.start(service);
-        new ImportServer(config.importDirectory(), service.peers, service.directory, service.fileExecutor)
+        service.registrations.addAll(service.reports.start());
+service.maintenance.start(service, service.guardedMetadata);
+        MovedSources movedSources = new MovedSources(config.importDirectory(), service.peers);
+        service.maintenance.startPolling("cleanup of moved sources", movedSources::finishClosedWrites);
+        new ImportServer(config.importDirectory(), service.peers, service.directory, service.copier, movedSources, service.fileExecutor)
                 .registerHandlers(service.blockingExecutor);
         return service;
     }
 
+    /** Returns the metadata service through which sessions must commit, so that their replicas are confirmed. */
+    public MetadataService getGuardedMetadata() {
+        return guardedMetadata;
+    }
+
     @Override
+    public boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
+        return reports.isReplicaConfirmed(worker, file.fileId());
+    }
+
+@Override
     public Path getLocalPath(long fileId) {
         return directory.getPath(fileId);
     }
@@ -83,7 +112,7 @@ public final class StorageService implements FileStore, AutoCloseable {
     @Override
     public OpenFile openLocalFile(DataFile file) {
         return opener.openFile(getLocalPath(file.fileId()), FileIdentity.of(file), error -> {
-            maintenance.reportReplica(file.fileId());
+            suspects.addFile(file.fileId());
             return new ReplicaFailureException(peers.getLocalName(), file.fileId(), error);
         });
     }
@@ -111,10 +140,10 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Change.AddFiles> importFiles(
-            TableMetadata table, String relativePath, long writeId, ValueParser parser) {
+            TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
         CompletableFuture<Change.AddFiles> result = new CompletableFuture<>();
         Future<?> task = blockingExecutor.submit(() -> result.completeAsync(
-                () -> new TableImport(peers, replicator, table, writeId, parser).importFiles(relativePath),
+                () -> new TableImport(peers, replicator, table, writeId, parser).importFiles(options),
                 Runnable::run));
         result.exceptionally(_ -> {
             task.cancel(result.isCancelled());
@@ -134,7 +163,8 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     @Override
     public void close() {
-        blockingExecutor.shutdownNow();
+        registrations.forEach(Registration::close);
+blockingExecutor.shutdownNow();
         fileExecutor.shutdownNow();
     }
 }

@@ -20,7 +20,7 @@ final class NodeCommand {
 
     @Command(
             name = "remove",
-            description = "Retires a worker for good. A running worker first hands over its files, and then exits.")
+            description = "Retires a worker permanently. A running worker first hands over its files, and then exits.")
     void removeWorker(
             @Mixin ConnectionOptions options,
             @Parameters(paramLabel = "NAME", description = "The worker's name.") String name)
@@ -44,24 +44,13 @@ final class NodeCommand {
             if (state.equals("alive")) {
                 setLifecycle(connection, name, "draining");
                 awaitHandover(connection, name);
-            } else {
-                requireOtherReplicas(connection, name);
             }
             setLifecycle(connection, name, "removed");
             System.out.println("Removed " + name + ".");
         }
     }
 
-    private static void requireOtherReplicas(Connection connection, String name) throws SQLException {
-        long fileCount = queryCount(connection, COUNT_FILES + " AND live_replica_count = 0", name);
-        if (fileCount > 0) {
-            throw new NyalaException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "cannot remove %s: %d of its files have no replica on a live worker"
-                                    .formatted(name, fileCount))
-                    .withHint("Start a worker that has them, or drop their partitions; system.files lists them.");
-        }
-    }
+    
 
     private static void awaitHandover(Connection connection, String name) throws SQLException, InterruptedException {
         long previousCount = Long.MAX_VALUE;

@@ -1,5 +1,9 @@
 package io.nyala.storage.external;
 
+import io.nyala.storage.proto.Acknowledgement;
+import io.nyala.storage.local.Inode;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.proto.TakeSourcesRequest;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.DurableFiles;
@@ -42,12 +46,7 @@ import java.util.stream.IntStream;
 public final class ImportServer {
     private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
 
-    /** Equal for hard links to one file, whose content therefore needs to be read only once. */
-    private record Inode(Object fileKey, long sizeBytes, FileTime modifiedTime) {
-        Inode(BasicFileAttributes attributes) {
-            this(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
-        }
-    }
+    
 
     private record InspectionKey(Inode inode, WriteLayout layout) {}
 
@@ -59,7 +58,9 @@ public final class ImportServer {
     private final Path importDirectory;
     private final Peers peers;
     private final ReplicaDirectory directory;
-    private final Executor fileExecutor;
+    private final ReplicaCopier copier;
+private final MovedSources movedSources;
+private final Executor fileExecutor;
     private final Cache<Inode, BlockChecksums> checksums = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
             .weigher((Inode _, BlockChecksums value) -> 256 + 4 * value.blockChecksums().length)
@@ -72,7 +73,9 @@ public final class ImportServer {
             .executor(Runnable::run)
             .build();
 
-    public ImportServer(Path importDirectory, Peers peers, ReplicaDirectory directory, Executor fileExecutor) {
+    public ImportServer(Path importDirectory, Peers peers, ReplicaDirectory directory, ReplicaCopier copier, MovedSources movedSources, Executor fileExecutor) {
+this.copier = copier;
+this.movedSources = movedSources;
         this.importDirectory = importDirectory;
         this.peers = peers;
         this.directory = directory;
@@ -90,11 +93,17 @@ public final class ImportServer {
             message.respondWhenComplete(
                     CompletableFuture.supplyAsync(() -> linkFiles(request, message.getConnection()), blockingExecutor));
         });
+        peers.transport().registerHandler(Peers.TAKE_SOURCES_MESSAGE, message -> {
+            TakeSourcesRequest request = message.parsePayload(TakeSourcesRequest.parser());
+            message.respondWhenComplete(
+                    CompletableFuture.supplyAsync(() -> takeSources(request, message.getConnection()), blockingExecutor));
+        });
     }
 
     private ListImportResponse listFiles(String relativePath, Connection client) {
         try {
-            Path requested = importDirectory.resolve(relativePath);
+            movedSources.awaitSettledTree(relativePath);
+Path requested = importDirectory.resolve(relativePath);
             if (!Files.exists(requested)) {
                 return ListImportResponse.getDefaultInstance();
             }
@@ -136,13 +145,13 @@ public final class ImportServer {
 
     private LinkImportResponse linkFiles(LinkImportRequest request, Connection client) {
         WriteLayout layout = ImportMessages.decodeLayout(request);
-        long writeId = FileIds.getWriteId(request.getLinks(0).getFileId());
+        
         ImportMessages.ResponseBuilder response = new ImportMessages.ResponseBuilder();
 
         try {
             runInParallel(request.getLinksList(), client, (link, _) -> {
                 try {
-                    Inode inode = linkFile(link, writeId);
+                    Inode inode = linkFile(link);
                     if (link.getShouldInspect()) {
                         response.addFile(link, inspectFile(directory.getPath(link.getFileId()), inode, layout));
                     }
@@ -157,26 +166,59 @@ public final class ImportServer {
         }
     }
 
-    private Inode linkFile(ImportLink link, long writeId) throws IOException {
+    private Inode linkFile(ImportLink link) throws IOException {
         ImportEntry entry = link.getEntry();
         Path path = directory.getPath(link.getFileId());
-        directory.linkFile(link.getFileId(), importDirectory.resolve(entry.getPath()));
-        // The deletion record of a closed write has been applied already, and would not remove this link.
-        if (peers.metadata().getSnapshot().isWriteClosed(writeId)) {
-            directory.deleteFile(link.getFileId());
-            throw new NyalaException(SqlState.QUERY_CANCELED, "the import was aborted");
+        Path source = importDirectory.resolve(entry.getPath());
+        FileIdentity file = new FileIdentity(link.getFileId(), entry.getSizeBytes(), entry.getChecksum());
+        boolean isLinked = !link.getShouldCopy() && directory.linkFile(file.fileId(), source);
+        if (!isLinked) {
+            copier.checkFreeSpace(file.sizeBytes());
+            if (!directory.copyFile(file, source)) {
+                throw createChangedError();
+            }
         }
-        BasicFileAttributes attributes =
-                Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-        Inode inode = new Inode(attributes);
-        BlockChecksums actual = attributes.isRegularFile() ? getChecksums(path, inode) : null;
-        if (actual == null
-                || !actual.matchesFile(new FileIdentity(link.getFileId(), entry.getSizeBytes(), entry.getChecksum()))) {
-            throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "it changed during the import");
+        copier.checkWriteIsOpen(file.fileId());
+        Inode inode = Inode.readFrom(path);
+        if (isLinked) {
+            ChecksumFiles.saveChecksums(path, verifyContent(path, inode, entry));
         }
-
-        ChecksumFiles.saveChecksums(path, actual);
         return inode;
+    }
+
+    private BlockChecksums verifyContent(Path path, Inode inode, ImportEntry entry) throws IOException {
+        BlockChecksums actual = getChecksums(path, inode);
+        if (!actual.matchesFile(new FileIdentity(0, entry.getSizeBytes(), entry.getChecksum()))) {
+            throw createChangedError();
+        }
+        return actual;
+    }
+
+    /** A source that was overwritten after it was linked has changed the replica too, so each is verified once more. */
+    private Acknowledgement takeSources(TakeSourcesRequest request, Connection client) {
+        try {
+            List<ImportEntry> entries = request.getEntriesList();
+            movedSources.takeSources(
+                    request.getWriteId(), request.getPath(),
+                    entries.stream().map(ImportEntry::getPath).toList(),
+                    taker -> runInParallel(entries, client, (entry, index) -> {
+                        try {
+                            Path takenPath = taker.takeSource(index);
+                            if (takenPath != null) {
+                                verifyContent(takenPath, Inode.readFrom(takenPath), entry);
+                            }
+                        } catch (IOException | NyalaException e) {
+                            throw StorageErrors.addFileName(entry.getPath(), e);
+                        }
+                    }));
+            return Acknowledgement.getDefaultInstance();
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        }
+    }
+
+    private static NyalaException createChangedError() {
+        return new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "it changed during the import");
     }
 
     private Inspection inspectFile(Path path, Inode inode, WriteLayout layout) throws IOException {
@@ -195,7 +237,7 @@ public final class ImportServer {
         BlockChecksums value = checksums.getIfPresent(inode);
         if (value == null) {
             // Before the link, which dirties the inode, this costs no journal commit for a file that is on the disk.
-            DurableFiles.syncPath(path);
+            directory.syncFile(path);
             value = ChecksumFiles.computeChecksums(path);
             checksums.put(inode, value);
         }

@@ -1,5 +1,8 @@
 package io.nyala.storage.external;
 
+import io.nyala.storage.proto.Acknowledgement;
+import io.nyala.storage.ImportOptions;
+import io.nyala.storage.proto.TakeSourcesRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -73,6 +76,7 @@ public final class TableImport {
     private final TableMetadata table;
     private final long writeId;
     private final ValueParser parser;
+private final int minimumCount;
 
     public TableImport(Peers peers, FileReplicator replicator, TableMetadata table, long writeId, ValueParser parser) {
         this.peers = peers;
@@ -80,15 +84,18 @@ public final class TableImport {
         this.table = table;
         this.writeId = writeId;
         this.parser = parser;
+minimumCount = peers.createPlacement().getMinimumCount();
     }
 
     /** Blocks until every file is durable on enough workers. */
-    public Change.AddFiles importFiles(String relativePath) {
-        List<Candidate> candidates = listFiles(normalizePath(relativePath));
+    public Change.AddFiles importFiles(ImportOptions options) {
+        String path = normalizePath(options.path());
+        Map<String, ListImportResponse> listings = listFiles(path);
+        List<Candidate> candidates = mergeListings(path, listings);
         List<Map<Column, Object>> pathValues = candidates.stream()
                 .map(candidate -> parsePathValues(candidate.entry.getPath()))
                 .toList();
-        Map<String, LinkImportRequest> requests = createLinkRequests(candidates);
+        Map<String, LinkImportRequest> requests = createLinkRequests(candidates, options.isMove());
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;
         for (LinkImportResponse response : sendRequests(
@@ -113,7 +120,23 @@ public final class TableImport {
                 }
             }
         }
-        return new Change.AddFiles(table.getId(), addMissingReplicas(files), statistics);
+        List<NewFile> replicatedFiles = addMissingReplicas(files);
+        if (options.isMove() && !files.isEmpty()) {
+            takeSources(path, listings);
+        }
+        return new Change.AddFiles(table.getId(), replicatedFiles, statistics);
+    }
+
+    private void takeSources(String path, Map<String, ListImportResponse> listings) {
+        Map<String, TakeSourcesRequest> requests = new TreeMap<>();
+        listings.forEach((workerName, listing) -> {
+            if (listing.getEntriesCount() > 0) {
+                requests.put(
+                        workerName,
+                        TakeSourcesRequest.newBuilder().setWriteId(writeId).setPath(path).addAllEntries(listing.getEntriesList()).build());
+            }
+        });
+        sendRequests(Peers.TAKE_SOURCES_MESSAGE, requests, Acknowledgement.parser());
     }
 
     private static String normalizePath(String text) {
@@ -126,7 +149,7 @@ public final class TableImport {
         return path.toString();
     }
 
-    private List<Candidate> listFiles(String path) {
+    private Map<String, ListImportResponse> listFiles(String path) {
         MetadataSnapshot snapshot = peers.metadata().getSnapshot();
         Map<String, ListImportRequest> requests = new TreeMap<>();
         ListImportRequest request = ListImportRequest.newBuilder().setPath(path).build();
@@ -135,9 +158,11 @@ public final class TableImport {
                 requests.put(worker.name(), request);
             }
         }
+        return sendRequests(Peers.LIST_IMPORT_MESSAGE, requests, ListImportResponse.parser());
+    }
+
+    private List<Candidate> mergeListings(String path, Map<String, ListImportResponse> responses) {
         Map<String, Candidate> candidates = new TreeMap<>();
-        Map<String, ListImportResponse> responses =
-                sendRequests(Peers.LIST_IMPORT_MESSAGE, requests, ListImportResponse.parser());
         responses.forEach((workerName, response) ->
                 response.getEntriesList().forEach(entry -> addHolder(candidates, entry, workerName)));
         if (candidates.isEmpty()) {
@@ -147,7 +172,7 @@ public final class TableImport {
                     "path \"%s\" %s in the import directory of any worker"
                             .formatted(path, pathExists ? "has no data files" : "does not exist"));
         }
-        return limitHolders(List.copyOf(candidates.values()), requests.keySet());
+        return limitHolders(List.copyOf(candidates.values()), responses.keySet());
     }
 
     private static void addHolder(Map<String, Candidate> candidates, ImportEntry entry, String workerName) {
@@ -182,7 +207,11 @@ public final class TableImport {
         return candidates;
     }
 
-    private Map<String, LinkImportRequest> createLinkRequests(List<Candidate> candidates) {
+    /**
+     * The user may overwrite a source in place, and with it every replica that is linked to it. Unless isMove, one holder
+     * therefore copies it. A file with fewer than minimumCount holders gets such a copy on another worker anyway.
+     */
+    private Map<String, LinkImportRequest> createLinkRequests(List<Candidate> candidates, boolean isMove) {
         Map<Content, Integer> countsByContent = new HashMap<>();
         candidates.forEach(candidate -> countsByContent.merge(new Content(candidate.entry), 1, Integer::sum));
         LinkImportRequest template = ImportMessages.encodeLayout(WriteLayout.of(table));
@@ -191,13 +220,15 @@ public final class TableImport {
             Candidate candidate = candidates.get(index);
             String inspectorName = candidate.holderNames.get(
                     Math.floorMod(candidate.entry.getChecksum(), candidate.holderNames.size()));
-            Integer weight = countsByContent.remove(new Content(candidate.entry));
+            boolean needsCopy = !isMove && candidate.holderNames.size() >= minimumCount;
+Integer weight = countsByContent.remove(new Content(candidate.entry));
             for (String holderName : candidate.holderNames) {
                 builders.computeIfAbsent(holderName, _ -> template.toBuilder())
                         .addLinks(ImportLink.newBuilder()
                                 .setEntry(candidate.entry)
                                 .setFileId(FileIds.createFileId(writeId, index))
                                 .setShouldInspect(holderName.equals(inspectorName))
+.setShouldCopy(needsCopy && holderName.equals(inspectorName))
                                 .setStatisticsWeight(weight == null ? 0 : weight));
             }
         }
@@ -241,7 +272,7 @@ public final class TableImport {
     }
 
     private List<NewFile> addMissingReplicas(List<NewFile> files) {
-        int targetCount = peers.createPlacement().getTargetCount();
+        int targetCount = Math.max(minimumCount, peers.createPlacement().getTargetCount());
         Map<Boolean, List<NewFile>> filesByCompleteness = files.stream()
                 .collect(Collectors.partitioningBy(file -> file.workerNames().size() >= targetCount));
         List<NewFile> result = new ArrayList<>(filesByCompleteness.getOrDefault(true, List.of()));
@@ -265,6 +296,9 @@ public final class TableImport {
                 .toList();
         List<String> holderNames =
                 replicator.completeReplicas(identities, files.getFirst().workerNames());
+        if (holderNames.size() < minimumCount) {
+            throw new NyalaException(SqlState.SERIALIZATION_FAILURE, "a worker was removed during the import");
+        }
         return files.stream()
                 .map(file -> new NewFile(
                         file.fileId(),

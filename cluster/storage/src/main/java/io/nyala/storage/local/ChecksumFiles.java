@@ -1,5 +1,7 @@
 package io.nyala.storage.local;
 
+import java.io.InputStream;
+import java.nio.file.LinkOption;
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +31,16 @@ public final class ChecksumFiles {
         }
     }
 
-    public static void saveChecksums(Path dataPath, BlockChecksums checksums) {
+    /** Copies source to the new file target, without fsync. Returns null if the copy does not match file. */
+    public static @Nullable BlockChecksums copyVerified(Path source, Path target, FileIdentity file) throws IOException {
+        try (InputStream input = Files.newInputStream(source, LinkOption.NOFOLLOW_LINKS)) {
+            Files.copy(input, target);
+        }
+        BlockChecksums checksums = computeChecksums(target);
+        return checksums.matchesFile(file) ? checksums : null;
+    }
+
+public static void saveChecksums(Path dataPath, BlockChecksums checksums) {
         try {
             if (checksums.sizeBytes() >= MIN_DATA_BYTES) {
                 Files.write(getChecksumPath(dataPath), checksums.encodeChecksums());

@@ -32,7 +32,8 @@ public final class ReplicaDirectory {
 
     private final Path fileDirectory;
     private final Path temporaryDirectory;
-    private final AtomicLong temporaryCount = new AtomicLong();
+    private final FileSyncer syncer = new FileSyncer();
+private final AtomicLong temporaryCount = new AtomicLong();
     private final Long2ObjectMap<LongSet> fileIdsByWriteId = new Long2ObjectOpenHashMap<>();
 
     /** Creates the layout under root if it is absent, and deletes the temporary files of the previous process. */
@@ -73,14 +74,49 @@ public final class ReplicaDirectory {
         registerFile(fileId);
     }
 
-    /** Adds a replica as a hard link to source, or as a copy if source is on another file system or at its link limit. */
-    public void linkFile(long fileId, Path source) throws IOException {
-        registerFile(fileId);
+    /** Adds a replica as a hard link to source. Returns false if source is on another file system or at its link limit. */
+    public boolean linkFile(long fileId, Path source) throws IOException {
         try {
             Files.createLink(getPath(fileId), source);
         } catch (FileSystemException e) {
-            Files.copy(source, getPath(fileId), LinkOption.NOFOLLOW_LINKS);
+            return false;
         }
+        registerFile(fileId);
+        return true;
+    }
+
+    /**
+     * Installs an fsynced copy of source, which may be the replica itself, in a new inode. Returns false, and changes
+     * nothing, if the copy does not match file.
+     */
+    public boolean copyFile(FileIdentity file, Path source) throws IOException {
+        Path temporaryPath = createTemporaryPath();
+        try {
+            BlockChecksums checksums = ChecksumFiles.copyVerified(source, temporaryPath, file);
+            if (checksums != null) {
+                DurableFiles.syncPath(temporaryPath);
+                installFile(file.fileId(), temporaryPath);
+                ChecksumFiles.saveChecksums(getPath(file.fileId()), checksums);
+            }
+            return checksums != null;
+        } finally {
+            Files.deleteIfExists(temporaryPath);
+        }
+    }
+
+    /** Whether the replica shares its inode with another path, such as the source of an import. */
+    public boolean isHardLinked(long fileId) throws IOException {
+        return (Integer) Files.getAttribute(getPath(fileId), "unix:nlink") > 1;
+    }
+
+    /** Calls fsync on a replica or on the source of one. */
+    public void syncFile(Path path) throws IOException {
+        syncer.syncFile(path);
+    }
+
+    /** Whether the replica exists with the size of file. */
+    public boolean hasRightSize(FileIdentity file) {
+        return containsFile(file.fileId()) && getPath(file.fileId()).toFile().length() == file.sizeBytes();
     }
 
     public void syncDirectory() throws IOException {
@@ -129,7 +165,13 @@ public final class ReplicaDirectory {
         return fileIds == null ? new long[0] : fileIds.toLongArray();
     }
 
-    public long getUsableBytes() {
+    public synchronized LongSet copyFileIds() {
+        LongSet fileIds = new LongOpenHashSet();
+        fileIdsByWriteId.values().forEach(fileIds::addAll);
+        return fileIds;
+    }
+
+public long getUsableBytes() {
         return fileDirectory.toFile().getUsableSpace();
     }
 

@@ -1,5 +1,17 @@
 package io.nyala.storage.maintenance;
 
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.common.Futures;
+import java.util.Map;
+import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaPlacement;
+import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Manifest;
@@ -14,20 +26,31 @@ import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies the deletion records of the metadata log. Nothing else deletes a committed replica. */
+/**
+ * Applies the deletion records of the metadata log. Nothing else deletes a committed replica. A copy of a file that is
+ * still in a table is deleted only after the members of its replica set have confirmed theirs.
+ */
 final class FileDeleter {
     private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
+static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
     final LongAdder deletedCount = new LongAdder();
 
     private final Peers peers;
     private final ReplicaDirectory directory;
+    private final ReplicaCopier copier;
+    private final ReplicaPins pins;
     private final Executor executor;
+    private final MonotonicClock clock;
+    private final Map<Integer, Long> dueNanosByReleasedSetId = new ConcurrentHashMap<>();
 
-    FileDeleter(Peers peers, ReplicaDirectory directory, Executor executor) {
+    FileDeleter(Peers peers, ReplicaDirectory directory, ReplicaCopier copier, ReplicaPins pins, Executor executor, MonotonicClock clock) {
         this.peers = peers;
         this.directory = directory;
+        this.copier = copier;
+        this.pins = pins;
         this.executor = executor;
+        this.clock = clock;
     }
 
     /** Does not block. Every worker receives every record, and most do not concern it. */
@@ -41,10 +64,19 @@ final class FileDeleter {
             case FileDeletion.RemovedFiles removed -> executor.execute(() -> deleteListedFiles(removed.manifests()));
             case FileDeletion.ReleasedReplicas released -> {
                 if (released.workerName().equals(peers.getLocalName())) {
-                    executor.execute(() -> deleteReleasedFiles(released.replicaSetId()));
+                    dueNanosByReleasedSetId.put(released.replicaSetId(), clock.getNanos());
                 }
             }
         }
+    }
+
+    /** Deletes this worker's copies of the sets that it has been released from, and retries those that it must keep for now. */
+    void deleteReleasedSets() {
+        dueNanosByReleasedSetId.forEach((setId, dueNanos) -> {
+            if (clock.getNanos() - dueNanos >= 0 && dueNanosByReleasedSetId.remove(setId, dueNanos) && !deleteReleasedFiles(setId)) {
+                dueNanosByReleasedSetId.putIfAbsent(setId, clock.getNanos() + RETRY_DELAY.toNanos());
+            }
+        });
     }
 
     private void deleteUncommittedFiles(FileDeletion.ClosedWrite write) {
@@ -64,19 +96,48 @@ final class FileDeleter {
         }
     }
 
-    private void deleteReleasedFiles(int setId) {
+    /** Returns false if it has to be called again. */
+    private boolean deleteReleasedFiles(int setId) {
         // The record may be a replay from before a restart, since when this worker may have rejoined the set.
         MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
-        for (DataFile file : FileLists.findFiles(snapshot, IntSet.of(setId), directory::containsFile)) {
-            if (peers.metadata()
-                    .getSnapshot()
-                    .getReplicaSet(setId)
-                    .workerNames()
-                    .contains(peers.getLocalName())) {
-                return;
-            }
-            deleteFile(file.fileId());
+        if (isSetRetained(snapshot, setId)) {
+            return true;
         }
+        List<FileIdentity> files = FileLists.findFiles(snapshot, IntSet.of(setId), directory::containsFile).stream()
+                .map(FileIdentity::of)
+                .toList();
+        if (!handOverFiles(files, snapshot.getReplicaSet(setId))) {
+            return false;
+        }
+        for (FileIdentity file : files) {
+            MetadataSnapshot latest = peers.metadata().getSnapshot();
+            if (isSetRetained(latest, setId)) {
+                return true;
+            } else if (!pins.runUnlessPinned(latest.getReplicaSet(setId), () -> deleteFile(file.fileId()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isSetRetained(MetadataSnapshot snapshot, int setId) {
+        return snapshot.getReplicaSet(setId).workerNames().contains(peers.getLocalName());
+    }
+
+    /** Returns whether enough members of set confirm files. One that lacks a file may fetch it from this worker. */
+    private boolean handOverFiles(List<FileIdentity> files, ReplicaSet set) {
+        List<String> sourceNames = new ArrayList<>(set.workerNames());
+        sourceNames.add(peers.getLocalName());
+        int confirmedCount = 0;
+        for (String name : set.workerNames()) {
+            try {
+                Futures.awaitResult(copier.requestConfirmation(name, files, sourceNames));
+                confirmedCount++;
+            } catch (NyalaException e) {
+                LOG.info("Worker {} does not confirm the files of replica set {}: {}", name, set.workerNames(), e.getMessage());
+            }
+        }
+        return confirmedCount >= Math.min(set.workerNames().size(), ReplicaPlacement.REPLICA_COUNT - 1);
     }
 
     private void deleteFile(long fileId) {

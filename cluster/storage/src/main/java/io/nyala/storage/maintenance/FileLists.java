@@ -1,5 +1,8 @@
 package io.nyala.storage.maintenance;
 
+import java.util.stream.Collectors;
+import io.nyala.storage.local.FileIdentity;
+import java.util.Map;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
@@ -51,7 +54,12 @@ final class FileLists {
         return files;
     }
 
-    static Int2LongMap sumBytesBySetId(MetadataSnapshot snapshot) {
+    static Map<Integer, List<FileIdentity>> groupBySetId(List<DataFile> files) {
+        return files.stream()
+                .collect(Collectors.groupingBy(DataFile::replicaSetId, Collectors.mapping(FileIdentity::of, Collectors.toList())));
+    }
+
+static Int2LongMap sumBytesBySetId(MetadataSnapshot snapshot) {
         Int2LongOpenHashMap bytesBySetId = new Int2LongOpenHashMap();
         for (Manifest manifest : listManifests(snapshot)) {
             for (int index = 0; index < manifest.getFileCount(); index++) {

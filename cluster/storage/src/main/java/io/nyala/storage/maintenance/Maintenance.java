@@ -1,5 +1,9 @@
 package io.nyala.storage.maintenance;
 
+import io.nyala.common.MonotonicClock;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaReports;
+import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.StorageConfig;
 import io.nyala.storage.StorageStatistics;
@@ -22,7 +26,7 @@ public final class Maintenance {
     /** Lets reports accumulate, because each restoration round passes over all manifests. */
     private static final Duration RESTORE_PAUSE = Duration.ofMillis(100);
 
-    private static final Duration MOVE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private static final Duration INVENTORY_INTERVAL = Duration.ofMinutes(15);
     private static final Duration MAX_FIRST_SCRUB_DELAY = Duration.ofMinutes(10);
@@ -36,7 +40,9 @@ public final class Maintenance {
     private final Peers peers;
     private final ReplicaDirectory directory;
     private final ExecutorService executor;
-    private final ReplicaRestorer restorer;
+    private final SuspectReplicas suspects;
+private final ReplicaReports reports;
+private final ReplicaRestorer restorer;
     private final ReplicaAuditor auditor;
     private final ReplicaSetMover mover;
     private final FileDeleter deleter;
@@ -47,19 +53,21 @@ public final class Maintenance {
             StorageConfig config,
             Peers peers,
             ReplicaDirectory directory,
-            ReplicaCopier copier,
-            ExecutorService executor) {
+            ReplicaCopier copier, SuspectReplicas suspects, ReplicaReports reports, ReplicaPins pins, ExecutorService executor) {
+this.suspects = suspects;
+this.reports = reports;
         this.config = config;
         this.peers = peers;
         this.directory = directory;
         this.executor = executor;
-        restorer = new ReplicaRestorer(peers, copier);
-        auditor = new ReplicaAuditor(peers, directory, restorer, new Throttle(config.scrubBytesPerSecond()));
-        mover = new ReplicaSetMover(peers, copier, config.repairDelay());
-        deleter = new FileDeleter(peers, directory, executor);
+        restorer = new ReplicaRestorer(peers, copier, suspects);
+        auditor = new ReplicaAuditor(peers, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
+        mover = new ReplicaSetMover(peers, copier, config.repairDelay(), MonotonicClock.SYSTEM);
+        deleter = new FileDeleter(peers, directory, copier, pins, executor, MonotonicClock.SYSTEM);
     }
 
-    public void start(FileStore store) {
+    /** @param committer commits the results of compaction */
+public void start(FileStore store, GuardedMetadataService committer) {
         peers.metadata().setDeletionListener(deletion -> {
             if (!executor.isShutdown()) {
                 deleter.submitDeletion(deletion);
@@ -67,34 +75,37 @@ public final class Maintenance {
         });
         Duration firstScrubDelay = BinaryOperator.<Duration>minBy(Comparator.naturalOrder())
                 .apply(config.scrubInterval(), MAX_FIRST_SCRUB_DELAY);
-        startLoop("restoration", Duration.ZERO, RESTORE_PAUSE, restorer::restoreReplicas);
-        executor.submit(() -> {
-            runTask("search for missing replicas", auditor::findMissingReplicas);
-            return null;
+        startLoop("restoration", Duration.ZERO, RESTORE_PAUSE, () -> {
+            restorer.restoreReplicas();
+            reports.schedulePublication();
+        });
+        startLoop("search for missing replicas", Duration.ZERO, POLL_INTERVAL, () -> {
+            auditor.findMissingReplicas();
+            reports.markDiskChecked();
         });
         startLoop("inventory", Duration.ZERO, INVENTORY_INTERVAL, auditor::takeInventory);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
-        startLoop("repair", MOVE_INTERVAL, MOVE_INTERVAL, () -> {
-            auditor.checkJoinedSets();
-            mover.moveReplicaSets();
-        });
+        startPolling("repair", mover::moveReplicaSets);
+        startPolling("deletion", deleter::deleteReleasedSets);
         startLoop(
                 "compaction",
                 config.compactionDelay(),
                 config.compactionDelay(),
-                new Compactor(peers, store, mergedFileCount)::runRound);
+                new Compactor(new Peers(peers.transport(), peers.membership(), committer), store, mergedFileCount)::runRound);
     }
 
-    /** Does not block. Verifies this worker's replica of the file, and replaces it if it is bad. */
-    public void reportReplica(long fileId) {
-        restorer.reportReplica(fileId);
+    
+
+    /** Runs task every POLL_INTERVAL on a thread of its own. */
+    public void startPolling(String name, Runnable task) {
+        startLoop(name, POLL_INTERVAL, POLL_INTERVAL, task::run);
     }
 
-    public StorageStatistics getStatistics() {
+public StorageStatistics getStatistics() {
         return new StorageStatistics(
                 directory.getFileCount(),
                 directory.getUsableBytes(),
-                restorer.getPendingCount(),
+                suspects.getFileCount(),
                 restorer.restoredCount.sum(),
                 auditor.scrubbedCount.sum(),
                 mover.movedSetCount.sum(),

@@ -1,124 +1,122 @@
 package io.nyala.storage.maintenance;
 
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
-import io.nyala.storage.transfer.Peers;
-import io.nyala.storage.transfer.Throttle;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import io.nyala.metadata.DataFile;
+import java.time.Duration;
+import io.nyala.storage.local.FileIdentity;
 import java.util.HashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.storage.transfer.Peers;
 import java.util.function.Predicate;
-
+import io.nyala.storage.local.ReplicaDirectory;
+import java.util.Set;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.transfer.Throttle;
 /** Finds the replicas that this worker should hold and does not, including those that no query reads. */
 final class ReplicaAuditor {
     /** Long enough for this worker to learn of every write that began before its start, though none was a sync commit. */
-    private static final Duration SEARCH_INTERVAL = Duration.ofSeconds(20);
+    private static final Duration SECOND_SEARCH_DELAY = Duration.ofSeconds(20);
 
     final LongAdder scrubbedCount = new LongAdder();
 
     private final Peers peers;
     private final ReplicaDirectory directory;
-    private final ReplicaRestorer restorer;
+    private final SuspectReplicas suspects;
     private final Throttle throttle;
+
+    /** Writes that may have stored files here before this process started, and that may yet commit them. */
+    private final Set<Long> earlierWriteIds = new HashSet<>();
+
     private IntSet knownSetIds = IntSet.of();
     private int knownSetCount;
     private long checkedVersion = -1;
+    private long firstSearchNanos;
+    private boolean isSecondSearchDone;
 
     /** @param throttle limits the inventory and the scrub together */
-    ReplicaAuditor(Peers peers, ReplicaDirectory directory, ReplicaRestorer restorer, Throttle throttle) {
+    ReplicaAuditor(Peers peers, ReplicaDirectory directory, SuspectReplicas suspects, Throttle throttle) {
         this.peers = peers;
         this.directory = directory;
-        this.restorer = restorer;
+        this.suspects = suspects;
         this.throttle = throttle;
     }
 
     /**
-     * Finds the replicas that were absent when this process listed its directory. It does not access the disk. A write that
-     * began before the start may yet commit such a replica, so this returns only when all of those writes are closed.
+     * Finds the replicas that were absent when this process listed its directory. The first call waits for the current
+     * metadata and searches all of it. Later calls follow the writes that were open then, and the sets that this worker joins.
      */
-    void findMissingReplicas() throws InterruptedException {
-        reportAbsentFiles(peers.awaitCurrentSnapshot());
-        Thread.sleep(SEARCH_INTERVAL);
-        MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
-        reportAbsentFiles(snapshot);
-        Set<Long> openWriteIds = new HashSet<>(snapshot.getOpenWriteIds());
-        while (!openWriteIds.isEmpty()) {
-            Thread.sleep(SEARCH_INTERVAL);
-            snapshot = peers.metadata().getSnapshot();
-            if (openWriteIds.removeIf(snapshot::isWriteClosed)) {
-                reportAbsentFiles(snapshot);
-            }
+    void findMissingReplicas() {
+        boolean isFirstSearch = checkedVersion < 0;
+        boolean isSecondSearch =
+                !isFirstSearch && !isSecondSearchDone && System.nanoTime() - firstSearchNanos >= SECOND_SEARCH_DELAY.toNanos();
+        MetadataSnapshot snapshot = isFirstSearch ? peers.awaitCurrentSnapshot() : peers.metadata().getSnapshot();
+        firstSearchNanos = isFirstSearch ? System.nanoTime() : firstSearchNanos;
+        if (earlierWriteIds.removeIf(snapshot::isWriteClosed) || isFirstSearch || isSecondSearch) {
+            IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
+            FileLists.findFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
+                    .forEach(file -> suspects.addFile(file.fileId()));
         }
+        if (isFirstSearch || isSecondSearch) {
+            earlierWriteIds.addAll(snapshot.getOpenWriteIds());
+            isSecondSearchDone = isSecondSearch;
+        }
+        checkJoinedSets(snapshot);
     }
 
     /** Compares the names and sizes on disk with the current metadata, slowly. */
     void takeInventory() {
         checkAllReplicas(file -> {
             throttle.acquireBytes(Throttle.FILE_OVERHEAD_BYTES);
-            return hasRightSize(file);
+            return directory.hasRightSize(file);
         });
-    }
-
-    /**
-     * Takes the inventory of the existing sets that this worker has joined: it may have left one before, and deleted its
-     * copies. Set ids are consecutive, so a new set has one of at least knownSetCount.
-     */
-    void checkJoinedSets() {
-        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
-        if (snapshot.getVersion() == checkedVersion) {
-            return;
-        }
-        checkedVersion = snapshot.getVersion();
-        IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
-        IntSet joinedIds = new IntOpenHashSet(setIds);
-        joinedIds.removeIf(setId -> setId >= knownSetCount || knownSetIds.contains(setId));
-        knownSetIds = setIds;
-        knownSetCount = snapshot.getReplicaSets().size();
-        if (!joinedIds.isEmpty()) {
-            checkReplicas(snapshot, joinedIds, this::hasRightSize);
-        }
     }
 
     /** Verifies the checksum of every replica, slowly. */
     void scrubReplicas() {
         checkAllReplicas(file -> {
             scrubbedCount.increment();
-            return directory.hasIntactCopy(FileIdentity.of(file), throttle::acquireBytes);
+            return directory.hasIntactCopy(file, throttle::acquireBytes);
         });
     }
 
-    private void reportAbsentFiles(MetadataSnapshot snapshot) {
+    /**
+     * Takes the inventory of the existing sets that this worker has joined: it may have lost its copies between their
+     * confirmation and the commit. Set ids are consecutive, so a new set has one of at least knownSetCount.
+     */
+    private void checkJoinedSets(MetadataSnapshot snapshot) {
+        if (snapshot.getVersion() == checkedVersion) {
+            return;
+        }
         IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
-        FileLists.findFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
-                .forEach(file -> restorer.reportReplica(file.fileId()));
+        IntSet joinedIds = new IntOpenHashSet(setIds);
+        joinedIds.removeIf(setId -> setId >= knownSetCount || knownSetIds.contains(setId));
+        if (!joinedIds.isEmpty()) {
+            checkReplicas(snapshot, joinedIds, directory::hasRightSize);
+        }
+        checkedVersion = snapshot.getVersion();
+        knownSetIds = setIds;
+        knownSetCount = snapshot.getReplicaSets().size();
     }
 
-    private boolean hasRightSize(DataFile file) {
-        return directory.getPath(file.fileId()).toFile().length() == file.sizeBytes();
-    }
-
-    private void checkAllReplicas(Predicate<DataFile> isIntact) {
+    private void checkAllReplicas(Predicate<FileIdentity> isIntact) {
         MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
         checkReplicas(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), isIntact);
     }
 
-    private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<DataFile> isIntact) {
+    private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<FileIdentity> isIntact) {
         List<Manifest> manifests = new ArrayList<>(FileLists.listManifests(snapshot));
         // A worker that restarts before each pass ends must still reach every file.
         Collections.shuffle(manifests);
         for (Manifest manifest : manifests) {
             for (DataFile file : FileLists.findFiles(manifest, setIds, _ -> true)) {
-                if (!isIntact.test(file)) {
-                    restorer.reportReplica(file.fileId());
+                if (!isIntact.test(FileIdentity.of(file))) {
+                    suspects.addFile(file.fileId());
                 }
             }
         }

@@ -1,5 +1,7 @@
 package io.nyala.storage.maintenance;
 
+import io.nyala.storage.transfer.CopyMode;
+import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.DataFile;
@@ -27,44 +29,34 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRestorer.class);
     private static final int CONCURRENT_FILE_COUNT = 4;
-    private static final long MAX_RETRY_SECONDS = 60;
+    private static final long MAX_RETRY_SECONDS = 8;
 
     final LongAdder restoredCount = new LongAdder();
 
     private final Peers peers;
     private final ReplicaCopier copier;
-    private final Set<Long> pendingFileIds = ConcurrentHashMap.newKeySet();
-    private final Semaphore reports = new Semaphore(0);
+    private final SuspectReplicas suspects;
     private long retrySeconds = 1;
 
-    ReplicaRestorer(Peers peers, ReplicaCopier copier) {
+    ReplicaRestorer(Peers peers, ReplicaCopier copier, SuspectReplicas suspects) {
+this.suspects = suspects;
         this.peers = peers;
         this.copier = copier;
     }
 
-    /** Does not block. A report is harmless if the replica is intact, or is not this worker's. */
-    void reportReplica(long fileId) {
-        if (pendingFileIds.add(fileId)) {
-            reports.release();
-        }
-    }
-
-    int getPendingCount() {
-        return pendingFileIds.size();
-    }
+    
 
     /** Waits for a report or for the time to retry earlier failures, and handles all pending files. */
     void restoreReplicas() throws InterruptedException {
         boolean hasReport =
-                reports.tryAcquire(pendingFileIds.isEmpty() ? Long.MAX_VALUE : retrySeconds, TimeUnit.SECONDS);
+                suspects.awaitAddition(suspects.getFileCount() == 0 ? Long.MAX_VALUE : retrySeconds);
         retrySeconds = hasReport ? 1 : Math.min(2 * retrySeconds, MAX_RETRY_SECONDS);
-        reports.drainPermits();
-        Set<Long> fileIds = new HashSet<>(pendingFileIds);
+        Set<Long> fileIds = suspects.copyFileIds();
         MetadataSnapshot snapshot = peers.metadata().getSnapshot();
         List<DataFile> files =
                 FileLists.findFiles(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), fileIds::contains);
         fileIds.removeAll(files.stream().map(DataFile::fileId).collect(Collectors.toSet()));
-        pendingFileIds.removeAll(fileIds);
+        fileIds.forEach(suspects::removeFile);
         List<String> errors = files.stream()
                 .gather(Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, file -> restoreFile(file, snapshot)))
                 .flatMap(List::stream)
@@ -85,13 +77,10 @@ final class ReplicaRestorer {
 
     /** Returns the error message, if there is one. */
     private List<String> restoreFile(DataFile file, MetadataSnapshot snapshot) {
-        String localName = peers.getLocalName();
-        List<String> sourceNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames().stream()
-                .filter(name -> !name.equals(localName))
-                .toList();
+        List<String> sourceNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames();
         try {
-            Futures.awaitResult(copier.requestCopies(localName, List.of(FileIdentity.of(file)), sourceNames, true));
-            pendingFileIds.remove(file.fileId());
+            Futures.awaitResult(copier.requestCopies(peers.getLocalName(), List.of(FileIdentity.of(file)), sourceNames, CopyMode.REPAIR));
+            suspects.removeFile(file.fileId());
             restoredCount.increment();
             return List.of();
         } catch (NyalaException e) {

@@ -1,5 +1,7 @@
 package io.nyala.storage.maintenance;
 
+import io.nyala.storage.transfer.CopyMode;
+import io.nyala.common.MonotonicClock;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -30,7 +32,8 @@ import org.slf4j.LoggerFactory;
 final class ReplicaSetMover {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSetMover.class);
     private static final int BATCH_FILE_COUNT = 32;
-    private static final int CONCURRENT_BATCH_COUNT = 3;
+    private static final int CONFIRMATION_FILE_COUNT = 1024;
+private static final int CONCURRENT_BATCH_COUNT = 3;
     private static final int MAX_COMMIT_ATTEMPTS = 20;
     private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -39,13 +42,15 @@ final class ReplicaSetMover {
     private final Peers peers;
     private final ReplicaCopier copier;
     private final RepairPlanner planner;
+private final MonotonicClock clock;
     private final Map<String, Long> workerFailureNanos = new HashMap<>();
     private final Map<Integer, Long> setFailureNanos = new HashMap<>();
 
-    ReplicaSetMover(Peers peers, ReplicaCopier copier, Duration repairDelay) {
+    ReplicaSetMover(Peers peers, ReplicaCopier copier, Duration repairDelay, MonotonicClock clock) {
+this.clock = clock;
         this.peers = peers;
         this.copier = copier;
-        planner = new RepairPlanner(peers.getLocalName(), repairDelay, System.nanoTime());
+        planner = new RepairPlanner(peers.getLocalName(), repairDelay, clock.getNanos());
     }
 
     /** Runs the moves that are due, one after another. */
@@ -54,7 +59,7 @@ final class ReplicaSetMover {
             try {
                 runMove(move);
             } catch (NyalaException e) {
-                setFailureNanos.put(move.set().id(), System.nanoTime());
+                setFailureNanos.put(move.set().id(), clock.getNanos());
                 LOG.warn(
                         "Could not move replica set {} to {}; will retry: {}",
                         move.set().workerNames(),
@@ -65,7 +70,7 @@ final class ReplicaSetMover {
     }
 
     private @Nullable Move planNextMove() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         setFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > RETRY_NANOS);
         workerFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > 3 * RETRY_NANOS);
         MetadataSnapshot snapshot = peers.metadata().getSnapshot();
@@ -81,7 +86,10 @@ final class ReplicaSetMover {
                 .orElse(null);
     }
 
-    /** Writes may add files to the set meanwhile. The commit is then refused, and the next round copies only those. */
+    /**
+     * Writes may add files to the set meanwhile. The commit is then refused, and the next attempt copies only those. A
+     * target may lose its copies by a restart at any time, so it confirms all of them ahead of each commit.
+     */
     private void runMove(Move move) {
         // Without a new member, the remaining ones must prove their copies before the set gives up another.
         List<String> targetNames = move.getAddedNames().isEmpty()
@@ -96,11 +104,15 @@ final class ReplicaSetMover {
             if (!set.workerNames().equals(move.set().workerNames())) {
                 return;
             }
-            List<DataFile> files = FileLists.findFiles(snapshot, IntSet.of(set.id()), copiedFileIds::add);
+            List<FileIdentity> files = FileLists.findFiles(snapshot, IntSet.of(set.id()), _ -> true).stream()
+                    .map(FileIdentity::of)
+                    .toList();
+            List<FileIdentity> newFiles = files.stream().filter(file -> copiedFileIds.add(file.fileId())).toList();
             if (targetNames.isEmpty() && !files.isEmpty()) {
                 throw new NyalaException(SqlState.CONNECTION_FAILURE, "none of the remaining workers is running");
             }
-            targetNames.forEach(targetName -> copyFiles(files, targetName, set.workerNames()));
+            targetNames.forEach(targetName -> copyFiles(newFiles, targetName, set, CopyMode.REPAIR));
+            targetNames.forEach(targetName -> copyFiles(files, targetName, set, CopyMode.CONFIRMATION));
             try {
                 Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), move.workerNames());
                 peers.metadata().commitChanges(List.of(update), List.of(), true);
@@ -120,20 +132,17 @@ final class ReplicaSetMover {
     }
 
     /** A file without a readable replica fails the move, but only after the other files have been copied. */
-    private void copyFiles(List<DataFile> files, String targetName, List<String> memberNames) {
-        List<String> sourceNames =
-                memberNames.stream().filter(name -> !name.equals(targetName)).toList();
+    private void copyFiles(List<FileIdentity> files, String targetName, ReplicaSet set, CopyMode mode) {
         List<NyalaException> sourceErrors;
         try {
             sourceErrors = files.stream()
-                    .map(FileIdentity::of)
-                    .gather(Gatherers.windowFixed(BATCH_FILE_COUNT))
+                    .gather(Gatherers.windowFixed(mode == CopyMode.REPAIR ? BATCH_FILE_COUNT : CONFIRMATION_FILE_COUNT))
                     .gather(Gatherers.mapConcurrent(
-                            CONCURRENT_BATCH_COUNT, batch -> copyBatch(batch, targetName, sourceNames)))
+                            CONCURRENT_BATCH_COUNT, batch -> copyBatch(batch, targetName, set, mode)))
                     .flatMap(List::stream)
                     .toList();
         } catch (NyalaException e) {
-            workerFailureNanos.put(targetName, System.nanoTime());
+            workerFailureNanos.put(targetName, clock.getNanos());
             throw e;
         }
         if (!sourceErrors.isEmpty()) {
@@ -142,9 +151,9 @@ final class ReplicaSetMover {
     }
 
     /** Throws an error of the target, and returns one of the sources. */
-    private List<NyalaException> copyBatch(List<FileIdentity> batch, String targetName, List<String> sourceNames) {
+    private List<NyalaException> copyBatch(List<FileIdentity> batch, String targetName, ReplicaSet set, CopyMode mode) {
         try {
-            Futures.awaitResult(copier.requestCopies(targetName, batch, sourceNames, true));
+            Futures.awaitResult(copier.requestSetCopies(targetName, batch, set, mode));
             return List.of();
         } catch (NyalaException e) {
             if (e.getSqlState() != SqlState.UNDEFINED_FILE) {

@@ -52,7 +52,7 @@ public final class FileReplicator {
             List<String> holderNames = addHolders(
                     startIndex,
                     List.of(),
-                    target -> copier.requestCopies(target, List.of(file), List.of(peers.getLocalName()), false));
+                    target -> copier.requestCopies(target, List.of(file), List.of(peers.getLocalName()), CopyMode.WRITE));
             if (!holderNames.contains(peers.getLocalName())) {
                 directory.deleteFile(file.fileId());
             }
@@ -72,7 +72,7 @@ public final class FileReplicator {
                                 holderNames.getFirst(),
                                 HashCommon.murmurHash3(files.getFirst().fileId())),
                 holderNames,
-                target -> copier.requestCopies(target, files, holderNames, false));
+                target -> copier.requestCopies(target, files, holderNames, CopyMode.WRITE));
     }
 
     private List<String> addHolders(

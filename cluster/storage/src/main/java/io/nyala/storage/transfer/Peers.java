@@ -26,6 +26,12 @@ public record Peers(RpcTransport transport, MembershipService membership, Metada
     /** One-way: the file of the enclosed ReadRequest failed verification after a download. */
     public static final int SUSPECT_MESSAGE = 74;
 
+    /** Asks the receiver to send REPORT_MESSAGE on the same connection, now and after each change. */
+    public static final int SUBSCRIBE_MESSAGE = 75;
+
+    public static final int REPORT_MESSAGE = 76;
+public static final int TAKE_SOURCES_MESSAGE = 77;
+
     public String getLocalName() {
         return transport.getLocalIdentity().name();
     }
@@ -40,7 +46,7 @@ public record Peers(RpcTransport transport, MembershipService membership, Metada
             try {
                 return Futures.awaitResult(metadata.getFencedSnapshot(0, false));
             } catch (NyalaException e) {
-                Throttle.sleepFor(Duration.ofSeconds(1));
+                Throttle.sleepFor(Duration.ofMillis(250));
             }
         }
     }

@@ -1,5 +1,11 @@
 package io.nyala.storage.transfer;
 
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.nio.file.Path;
+import io.nyala.metadata.ReplicaSet;
+import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -23,13 +29,17 @@ import java.util.concurrent.Semaphore;
 
 /** Requests and makes durable copies of files. The receiver always pulls, so it controls the rate. */
 public final class ReplicaCopier {
+private static final Logger LOG = LoggerFactory.getLogger(ReplicaCopier.class);
     private static final int MAX_CONCURRENT_COPIES = 8;
     private static final Duration BASE_COPY_TIMEOUT = Duration.ofMinutes(2);
-    private static final long MIN_BYTES_PER_SECOND = 512 * 1024;
+    private static final int CONFIRMATION_FILE_COUNT = 1024;
+private static final long MIN_BYTES_PER_SECOND = 512 * 1024;
 
     private final Peers peers;
     private final ReplicaDirectory directory;
     private final FileDownloader downloader;
+private final SuspectReplicas suspects;
+private final ReplicaPins pins;
     private final Executor executor;
     private final long reservedBytes;
     private final Throttle repairThrottle;
@@ -37,7 +47,9 @@ public final class ReplicaCopier {
     private final Semaphore repairPermits = new Semaphore(MAX_CONCURRENT_COPIES / 2, true);
 
     /** @param executor runs tasks that block */
-    public ReplicaCopier(StorageConfig config, Peers peers, ReplicaDirectory directory, Executor executor) {
+    public ReplicaCopier(StorageConfig config, Peers peers, ReplicaDirectory directory, SuspectReplicas suspects, ReplicaPins pins, Executor executor) {
+this.suspects = suspects;
+this.pins = pins;
         this.peers = peers;
         this.directory = directory;
         this.executor = executor;
@@ -55,9 +67,39 @@ public final class ReplicaCopier {
 
     /** Completes once targetName, which may be this worker, has fsynced a verified copy of each of files. */
     public CompletableFuture<Acknowledgement> requestCopies(
-            String targetName, List<FileIdentity> files, List<String> sourceNames, boolean isRepair) {
-        CopyRequest.Builder request =
-                CopyRequest.newBuilder().addAllSourceNames(sourceNames).setIsRepair(isRepair);
+            String targetName, List<FileIdentity> files, List<String> sourceNames, CopyMode mode) {
+        return sendRequest(targetName, files, createRequest(targetName, sourceNames, mode));
+    }
+
+    /** As requestCopies from the members of set. Until the set changes, targetName deletes none of its files. */
+    public CompletableFuture<Acknowledgement> requestSetCopies(
+            String targetName, List<FileIdentity> files, ReplicaSet set, CopyMode mode) {
+        CopyRequest.Builder request = createRequest(targetName, set.workerNames(), mode);
+        if (!set.workerNames().contains(targetName)) {
+            request.setJoinedSetId(set.id()).setJoinedSetVersion(set.modifiedVersion());
+        }
+        return sendRequest(targetName, files, request);
+    }
+
+    /** Completes once targetName has confirmed that it holds each of files. It fetches missing ones from sourceNames. */
+    public CompletableFuture<?> requestConfirmation(
+            String targetName, List<FileIdentity> files, List<String> sourceNames) {
+        CompletableFuture<?> confirmed = CompletableFuture.completedFuture(null);
+        for (List<FileIdentity> batch : files.stream().gather(Gatherers.windowFixed(CONFIRMATION_FILE_COUNT)).toList()) {
+            confirmed = confirmed.thenCompose(_ -> requestCopies(targetName, batch, sourceNames, CopyMode.CONFIRMATION));
+        }
+        return confirmed;
+    }
+
+    private static CopyRequest.Builder createRequest(String targetName, List<String> sourceNames, CopyMode mode) {
+        return CopyRequest.newBuilder()
+                .addAllSourceNames(sourceNames.stream().filter(name -> !name.equals(targetName)).toList())
+                .setIsRepair(mode != CopyMode.WRITE)
+                .setIsConfirmation(mode == CopyMode.CONFIRMATION);
+    }
+
+    private CompletableFuture<Acknowledgement> sendRequest(
+            String targetName, List<FileIdentity> files, CopyRequest.Builder request) {
         long byteCount = 0;
         for (FileIdentity file : files) {
             request.addFilesBuilder()
@@ -74,7 +116,7 @@ public final class ReplicaCopier {
     }
 
     /** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */
-    private void checkFreeSpace(long byteCount) {
+    public void checkFreeSpace(long byteCount) {
         if (directory.getUsableBytes() - byteCount < reservedBytes) {
             throw new NyalaException(SqlState.DISK_FULL, "the disk of worker " + peers.getLocalName() + " is full");
         }
@@ -103,6 +145,9 @@ public final class ReplicaCopier {
         Semaphore permits = request.getIsRepair() ? repairPermits : writePermits;
         permits.acquireUninterruptibly();
         try {
+            if (request.hasJoinedSetId()) {
+                pins.pinSet(new ReplicaSet(request.getJoinedSetId(), request.getSourceNamesList(), request.getJoinedSetVersion()));
+            }
             ReplicaFailureException sourceFailure = null;
             for (FileCopy file : request.getFilesList()) {
                 try {
@@ -131,8 +176,10 @@ public final class ReplicaCopier {
         if (!request.getIsRepair()) {
             checkFreeSpace(0);
         }
-        if (directory.hasIntactCopy(file, throttle::acquireBytes)) {
-            DurableFiles.syncPath(directory.getPath(file.fileId()));
+        if (request.getIsConfirmation() && !suspects.containsFile(file.fileId()) && directory.hasRightSize(file)) {
+            return;
+        }
+        if (directory.hasIntactCopy(file, throttle::acquireBytes) && makeDurable(file)) {
             return;
         }
         checkFreeSpace(file.sizeBytes());
@@ -148,5 +195,23 @@ public final class ReplicaCopier {
         if (!request.getIsRepair()) {
             checkWriteIsOpen(file.fileId());
         }
+    }
+
+    /**
+     * Makes an intact copy durable, and independent of the source of an import: a repair may be about to release the only
+     * other copy that is. Returns false if the copy has changed meanwhile.
+     */
+    private boolean makeDurable(FileIdentity file) throws IOException {
+        Path path = directory.getPath(file.fileId());
+        try {
+            if (!directory.isHardLinked(file.fileId())) {
+                directory.syncFile(path);
+                return true;
+            }
+        } catch (IOException e) {
+            LOG.warn("Could not fsync {}, and will write it again: {}", path, e.toString());
+        }
+        checkFreeSpace(file.sizeBytes());
+        return directory.copyFile(file, path);
     }
 }

@@ -35,7 +35,7 @@ public final class Throttle {
         }
     }
 
-    static void sleepFor(Duration duration) {
+    public static void sleepFor(Duration duration) {
         try {
             Thread.sleep(duration);
         } catch (InterruptedException e) {

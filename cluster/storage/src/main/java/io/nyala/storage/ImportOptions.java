@@ -1,0 +1,9 @@
+package io.nyala.storage;
+
+/**
+ * What IMPORT FILES reads.
+ *
+ * @param path relative to each worker's import directory
+ * @param isMove whether the import takes the sources away, so that no replica needs to be a copy
+ */
+public record ImportOptions(String path, boolean isMove) {}

@@ -1,0 +1,135 @@
+package io.nyala.storage.maintenance;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.metadata.FileIds;
+import io.nyala.common.Futures;
+import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import io.nyala.health.MembershipView;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.NewFile;
+import io.nyala.common.NyalaException;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.common.SqlState;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.TreeMap;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.WorkerLifecycle;
+/** Refuses a commit that relies on replicas which their workers no longer confirm. Its methods block. */
+final class CommitGuard {
+    private final Peers peers;
+    private final ReplicaCopier copier;
+
+    CommitGuard(Peers peers, ReplicaCopier copier) {
+        this.peers = peers;
+        this.copier = copier;
+    }
+
+    /**
+     * A holder that has run since the write began confirmed its replicas when it fsynced them, and is not asked again.
+     * A restarted one is, and fetches what it has lost from the others.
+     *
+     * @param initialViews the view from before each write began, by write id
+     */
+    void checkNewFiles(List<NewFile> files, Map<Long, MembershipView> initialViews, Duration timeout) {
+        MembershipView view = peers.membership().getView();
+        Map<HolderGroup, List<FileIdentity>> filesByGroup = new HashMap<>();
+        for (NewFile file : files) {
+            filesByGroup
+                    .computeIfAbsent(new HolderGroup(FileIds.getWriteId(file.fileId()), file.workerNames()), _ -> new ArrayList<>())
+                    .add(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
+        }
+        Map<HolderGroup, Map<String, CompletableFuture<?>>> confirmations = new HashMap<>();
+        filesByGroup.forEach((group, groupFiles) -> {
+            MembershipView initialView = initialViews.get(group.writeId);
+            List<String> unchangedNames = group.names.stream()
+                    .filter(name -> initialView != null && hasRunSince(initialView, view, name))
+                    .toList();
+            if (unchangedNames.size() < group.names.size()) {
+                confirmations.put(group, requestConfirmations(group, groupFiles, unchangedNames, view));
+            }
+        });
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        confirmations.forEach((group, futures) -> checkConfirmedCount(group, futures, deadlineNanos));
+    }
+
+    /** Throws unless a remaining worker confirms the files of each replica set that removedNames belong to. */
+    void checkRemoval(List<String> removedNames) {
+        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        IntSet setIds = new IntOpenHashSet();
+        removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
+        FileLists.groupBySetId(FileLists.findFiles(snapshot, setIds, _ -> true)).forEach((setId, files) -> {
+            List<String> memberNames = snapshot.getReplicaSet(setId).workerNames();
+            String problem = "no other member is running";
+            for (String name : memberNames) {
+                if (!removedNames.contains(name)
+                        && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED
+                        && peers.membership().getView().isAlive(name)) {
+                    try {
+                        Futures.awaitResult(copier.requestConfirmation(name, files, memberNames));
+                        return;
+                    } catch (NyalaException e) {
+                        problem = name + " does not confirm its files: " + e.getMessage();
+                    }
+                }
+            }
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "cannot remove %s, which may have the only replica of a file of replica set %s: %s"
+                                    .formatted(String.join(", ", removedNames), memberNames, problem))
+                    .withHint("Start a worker that has the files, or drop their partitions; system.files lists them with live_replica_count = 0.");
+        });
+    }
+
+    private record HolderGroup(long writeId, List<String> names) {}
+
+    private Map<String, CompletableFuture<?>> requestConfirmations(
+            HolderGroup group, List<FileIdentity> files, List<String> unchangedNames, MembershipView view) {
+        boolean needsAnswers = unchangedNames.size() < getRequiredCount(group);
+        Map<String, CompletableFuture<?>> futures = new TreeMap<>();
+        for (String name : group.names) {
+            if (unchangedNames.contains(name)) {
+                futures.put(name, CompletableFuture.completedFuture(null));
+            } else if (needsAnswers || view.isAlive(name)) {
+                futures.put(name, copier.requestConfirmation(name, files, group.names));
+            }
+        }
+        return futures;
+    }
+
+    private void checkConfirmedCount(HolderGroup group, Map<String, CompletableFuture<?>> futures, long deadlineNanos) {
+        List<String> problems = new ArrayList<>();
+        futures.forEach((name, future) -> {
+            try {
+                Futures.awaitResult(future.orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+            } catch (NyalaException e) {
+                problems.add(name + ": " + (e.getCause() instanceof TimeoutException ? "timed out" : e.getMessage()));
+            }
+        });
+        int confirmedCount = futures.size() - problems.size();
+        if (confirmedCount < getRequiredCount(group)) {
+            throw new NyalaException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not commit: only %d of the required %d workers still confirm a data file of the transaction (%s)"
+                                    .formatted(confirmedCount, getRequiredCount(group), String.join("; ", problems)))
+                    .withHint("Nothing was changed. The transaction might succeed if retried.");
+        }
+    }
+
+    private int getRequiredCount(HolderGroup group) {
+        return Math.min(group.names.size(), peers.createPlacement().getMinimumCount());
+    }
+
+    private static boolean hasRunSince(MembershipView initialView, MembershipView view, String name) {
+        WorkerInfo initial = initialView.findWorker(name);
+        return initial != null && view.isAlive(name) && !view.isDead(name, initial.incarnation());
+    }
+}

@@ -1,0 +1,116 @@
+package io.nyala.storage.maintenance;
+
+import java.util.ArrayList;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.nyala.metadata.FileDeletion;
+import java.util.List;
+import java.util.Map;
+import io.nyala.health.MembershipView;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.NewFile;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.metadata.WorkerLifecycle;
+/** The metadata service for everything that commits data files or removes workers: commits pass CommitGuard first. */
+public final class GuardedMetadataService implements MetadataService {
+    /** The confirmations may take this fraction of a commit's timeout. */
+    private static final int CONFIRMATION_TIMEOUT_DIVISOR = 3;
+
+    private final Peers peers;
+    private final MetadataService delegate;
+    private final CommitGuard guard;
+    private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
+
+    public GuardedMetadataService(Peers peers, ReplicaCopier copier) {
+        this.peers = peers;
+        delegate = peers.metadata();
+        guard = new CommitGuard(peers, copier);
+    }
+
+    @Override
+    public long beginWrite(Duration timeout) {
+        MembershipView view = peers.membership().getView();
+        long writeId = delegate.beginWrite(timeout);
+        initialViewsByWriteId.put(writeId, view);
+        return writeId;
+    }
+
+    @Override
+    public CommitResult commitChanges(
+            List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
+        long startNanos = System.nanoTime();
+        Duration remainingTimeout;
+        try {
+            guard.checkNewFiles(
+                    changes.stream().flatMap(change -> listNewFiles(change).stream()).toList(),
+                    initialViewsByWriteId,
+                    timeout.dividedBy(CONFIRMATION_TIMEOUT_DIVISOR));
+            remainingTimeout = timeout.minusMillis((System.nanoTime() - startNanos) / 1_000_000);
+            List<String> removedNames = listRemovedWorkers(changes);
+            if (!removedNames.isEmpty()) {
+                guard.checkRemoval(removedNames);
+            }
+        } catch (RuntimeException e) {
+            writeIds.forEach(this::abortWrite);
+            throw e;
+        }
+        writeIds.forEach(initialViewsByWriteId::remove);
+        return delegate.commitChanges(changes, writeIds, sync, remainingTimeout);
+    }
+
+    @Override
+    public void abortWrite(long writeId) {
+        initialViewsByWriteId.remove(writeId);
+        delegate.abortWrite(writeId);
+    }
+
+    @Override
+    public MetadataSnapshot getSnapshot() {
+        return delegate.getSnapshot();
+    }
+
+    @Override
+    public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
+        return delegate.getFencedSnapshot(minVersion, allowStale);
+    }
+
+    @Override
+    public void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
+        delegate.addSnapshotListener(listener);
+    }
+
+    @Override
+    public void setDeletionListener(Consumer<FileDeletion> listener) {
+        delegate.setDeletionListener(listener);
+    }
+
+    @Override
+    public int allocateObjectId(Duration timeout) {
+        return delegate.allocateObjectId(timeout);
+    }
+
+    private static List<NewFile> listNewFiles(Change change) {
+        return switch (change) {
+            case Change.AddFiles add -> add.files();
+            case Change.OverwritePartitions overwrite -> overwrite.files();
+            case Change.ReplaceFiles replace -> replace.addedFiles();
+            default -> List.of();
+        };
+    }
+
+    private static List<String> listRemovedWorkers(List<? extends Change> changes) {
+        List<String> names = new ArrayList<>();
+        for (Change change : changes) {
+            if (change instanceof Change.SetWorkerLifecycle set && set.lifecycle() == WorkerLifecycle.REMOVED) {
+                names.add(set.workerName());
+            }
+        }
+        return names;
+    }
+}

@@ -1,0 +1,140 @@
+package io.nyala.storage.transfer;
+
+import io.nyala.storage.proto.Acknowledgement;
+import java.util.concurrent.ConcurrentHashMap;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.HashSet;
+import io.nyala.rpc.InboundMessage;
+import io.nyala.rpc.Lane;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
+import io.nyala.health.MembershipView;
+import org.jspecify.annotations.Nullable;
+import io.nyala.rpc.Registration;
+import io.nyala.storage.proto.ReplicaReport;
+import io.nyala.rpc.RpcTransport;
+import java.util.Set;
+import io.nyala.storage.local.SuspectReplicas;
+import java.util.TreeSet;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+/**
+ * Tracks which replicas each worker has confirmed since its last start. Every worker subscribes to every other one over
+ * their control connection. A report is valid for as long as that connection is open, so it never outlives its sender's
+ * process. Thread-safe; the mutable state is confined to the scheduler.
+ */
+public final class ReplicaReports {
+    /** A worker with more suspect replicas confirms none, which bounds the size of a report. */
+    static final int MAX_SUSPECT_COUNT = 1024;
+
+    private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SUBSCRIBE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** @param suspectFileIds null while the worker confirms nothing */
+    private record Subscription(long incarnation, Connection connection, @Nullable LongSet suspectFileIds) {}
+
+    private final Peers peers;
+    private final SuspectReplicas suspects;
+    private final Map<String, Subscription> subscriptionsByName = new ConcurrentHashMap<>();
+    private final Set<Connection> subscribers = new HashSet<>();
+    private ReplicaReport publishedReport = ReplicaReport.getDefaultInstance();
+    private volatile boolean isDiskChecked;
+
+    public ReplicaReports(Peers peers, SuspectReplicas suspects) {
+        this.peers = peers;
+        this.suspects = suspects;
+    }
+
+    /** Returns the registrations that keep the reports current. */
+    public List<Registration> start() {
+        RpcTransport transport = peers.transport();
+        transport.registerHandler(Peers.SUBSCRIBE_MESSAGE, message -> {
+            subscribers.add(message.getConnection());
+            message.getConnection().send(Peers.REPORT_MESSAGE, publishedReport);
+            message.respond(Acknowledgement.getDefaultInstance());
+        });
+        transport.registerHandler(Peers.REPORT_MESSAGE, this::handleReport);
+        return List.of(
+                peers.membership().addListener(this::subscribeToWorkers),
+                transport.getScheduler().scheduleRepeating(UPDATE_INTERVAL, () -> {
+                    subscribeToWorkers(peers.membership().getView());
+                    publishReport();
+                }));
+    }
+
+    /** States that every replica which this worker should hold and lacks is now among the suspect ones. */
+    public void markDiskChecked() {
+        if (!isDiskChecked) {
+isDiskChecked = true;
+schedulePublication();
+}
+    }
+
+    /** Sends a change of the suspect replicas now, instead of within UPDATE_INTERVAL. */
+    public void schedulePublication() {
+        peers.transport().getScheduler().execute(this::publishReport);
+    }
+
+    /** @param worker a member of the replica set of the file */
+    public boolean isReplicaConfirmed(WorkerInfo worker, long fileId) {
+        if (worker.name().equals(peers.getLocalName())) {
+            return isDiskChecked && !suspects.containsFile(fileId);
+        }
+        Subscription subscription = subscriptionsByName.get(worker.name());
+        return subscription != null
+                && subscription.incarnation == worker.incarnation()
+                && subscription.connection.isOpen()
+                && subscription.suspectFileIds != null
+                && !subscription.suspectFileIds.contains(fileId);
+    }
+
+    private void subscribeToWorkers(MembershipView view) {
+        for (WorkerInfo worker : view.getWorkers()) {
+            Subscription existing = subscriptionsByName.get(worker.name());
+            if (worker.state() == WorkerState.ALIVE
+                    && !worker.name().equals(peers.getLocalName())
+                    && (existing == null || existing.incarnation != worker.incarnation() || !existing.connection.isOpen())) {
+                subscribeToWorker(worker);
+            }
+        }
+    }
+
+    private void subscribeToWorker(WorkerInfo worker) {
+        Connection connection = worker.getConnection(peers.transport(), Lane.CONTROL);
+        Subscription subscription = new Subscription(worker.incarnation(), connection, null);
+        subscriptionsByName.put(worker.name(), subscription);
+        connection
+                .request(Peers.SUBSCRIBE_MESSAGE, Acknowledgement.getDefaultInstance(), Acknowledgement.parser(), SUBSCRIBE_TIMEOUT)
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        subscriptionsByName.remove(worker.name(), subscription);
+                    }
+                });
+    }
+
+    private void handleReport(InboundMessage message) {
+        ReplicaReport report = message.parsePayload(ReplicaReport.parser());
+        LongSet suspectFileIds = report.getIsComplete() ? new LongOpenHashSet(report.getSuspectFileIdsList()) : null;
+        subscriptionsByName.computeIfPresent(
+                message.getSender().name(),
+                (_, existing) -> existing.connection.equals(message.getConnection())
+                        ? new Subscription(existing.incarnation, existing.connection, suspectFileIds)
+                        : existing);
+    }
+
+    private void publishReport() {
+        ReplicaReport.Builder builder = ReplicaReport.newBuilder();
+        if (isDiskChecked && suspects.getFileCount() <= MAX_SUSPECT_COUNT) {
+            builder.setIsComplete(true).addAllSuspectFileIds(new TreeSet<>(suspects.copyFileIds()));
+        }
+        ReplicaReport report = builder.build();
+        subscribers.removeIf(connection -> !connection.isOpen());
+        if (!report.equals(publishedReport)) {
+            publishedReport = report;
+            subscribers.forEach(connection -> connection.send(Peers.REPORT_MESSAGE, report));
+        }
+    }
+}

@@ -1,0 +1,284 @@
+package io.nyala.storage;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Callable;
+import io.nyala.metadata.Change;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.CommitResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import io.nyala.vector.DataType;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.FileIds;
+import io.nyala.common.FileTrees;
+import java.nio.file.Files;
+import java.util.function.IntSupplier;
+import java.util.List;
+import java.util.Map;
+import io.nyala.health.MembershipService;
+import io.nyala.health.MembershipView;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.common.MonotonicClock;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.metadata.NewFile;
+import io.nyala.rpc.NodeIdentity;
+import java.util.Objects;
+import io.nyala.metadata.state.Operation;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.nyala.storage.transfer.Peers;
+import java.util.Queue;
+import io.nyala.rpc.Registration;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaServer;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import java.nio.charset.StandardCharsets;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.rpc.TransportConfig;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.WriteStatistics;
+/**
+ * The transfer layer of several workers in one process, over loopback connections, with one shared metadata state, a fake
+ * clock and no background loops.
+ */
+public final class TestWorkers implements AutoCloseable {
+    public static final int TABLE_ID = MetadataSnapshot.FIRST_OBJECT_ID;
+
+    /** One run of a worker's process. */
+    public record Worker(
+            NettyTransport transport,
+            Peers peers,
+            ReplicaDirectory directory,
+            SuspectReplicas suspects,
+            ReplicaPins pins,
+            ReplicaCopier copier) {}
+
+    private final Path root;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<String, Worker> workersByName = new ConcurrentHashMap<>();
+    private final Map<String, WorkerInfo> infosByName = new ConcurrentHashMap<>();
+    private final AtomicLong nowNanos = new AtomicLong();
+    private final Queue<Runnable> commitHooks = new ConcurrentLinkedQueue<>();
+    private final List<FileDeletion> deletions = new ArrayList<>();
+    private volatile MetadataState state = MetadataState.INITIAL;
+    private long lastIncarnation = Long.MAX_VALUE / 2;
+
+    public TestWorkers(Path root, String... workerNames) {
+        this.root = root;
+        commit(MetadataState.createBootstrapChanges("admin", null), List.of());
+        List<Column> columns = List.of(new Column(1, "id", DataType.INTEGER, false));
+        commit(new Change.CreateTable(TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, List.of()));
+        List.of(workerNames).forEach(this::startWorker);
+    }
+
+    public Worker getWorker(String name) {
+        return Objects.requireNonNull(workersByName.get(name));
+    }
+
+    public WorkerInfo getInfo(String name) {
+        return Objects.requireNonNull(infosByName.get(name));
+    }
+
+    public MetadataState getState() {
+        return state;
+    }
+
+    public MonotonicClock getClock() {
+        return nowNanos::get;
+    }
+
+    public void advanceClock(Duration duration) {
+        nowNanos.addAndGet(duration.toNanos());
+    }
+
+    public void startWorker(String name) {
+        NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback(name));
+        transport.setIncarnation(++lastIncarnation);
+        infosByName.put(name, WorkerInfo.createAlive(name, lastIncarnation, transport.getLocalAddress(), name));
+        Peers peers = new Peers(transport, new SharedMembership(name), new SharedMetadata());
+        ReplicaDirectory directory = callUnchecked(() -> new ReplicaDirectory(root.resolve(name)));
+        SuspectReplicas suspects = new SuspectReplicas();
+        ReplicaPins pins = new ReplicaPins(getClock());
+        ReplicaCopier copier = new ReplicaCopier(new StorageConfig(root, root), peers, directory, suspects, pins, executor);
+        copier.registerHandler();
+        new ReplicaServer(directory, suspects::addFile).registerHandlers(transport, executor);
+        workersByName.put(name, new Worker(transport, peers, directory, suspects, pins, copier));
+    }
+
+    public void killWorker(String name) {
+        WorkerInfo info = getInfo(name);
+        infosByName.put(name, new WorkerInfo(name, info.incarnation(), info.address(), name, WorkerState.DEAD, 0, false, false));
+        Objects.requireNonNull(workersByName.remove(name)).transport.close();
+    }
+
+    public void restartWithEmptyDisk(String name) {
+        killWorker(name);
+        FileTrees.deleteTree(root.resolve(name));
+        startWorker(name);
+    }
+
+    /** Runs hook when the next commit arrives through a worker, before that commit is applied. */
+    public void addCommitHook(Runnable hook) {
+        commitHooks.add(hook);
+    }
+
+    public void commit(Change change) {
+        commit(List.of(change), List.of());
+    }
+
+    public long beginWrite() {
+        long writeId = state.getNextWriteId();
+        commit(new Operation.BeginWrite(new NodeIdentity("coordinator", 1)));
+        return writeId;
+    }
+
+    /** Stores the one file of writeId on holderNames, without committing it. */
+    public NewFile storeFile(long writeId, String... holderNames) {
+        byte[] content = ("content of write " + writeId).getBytes(StandardCharsets.UTF_8);
+        long fileId = FileIds.createFileId(writeId, 0);
+        CRC32C checksum = new CRC32C();
+        checksum.update(content);
+        for (String name : holderNames) {
+            ReplicaDirectory directory = getWorker(name).directory;
+            callUnchecked(() -> {
+                directory.installFile(fileId, Files.write(directory.createTemporaryPath(), content));
+                return fileId;
+            });
+        }
+        return new NewFile(fileId, content.length, 1, (int) checksum.getValue(), List.of(holderNames), new ColumnMapping(Map.of(1, "id")), List.of());
+    }
+
+    /** Returns the id of a new, committed file. */
+    public long addFile(String... holderNames) {
+        long writeId = beginWrite();
+        NewFile file = storeFile(writeId, holderNames);
+        commit(List.of(new Change.AddFiles(TABLE_ID, List.of(file), WriteStatistics.EMPTY)), List.of(writeId));
+        return file.fileId();
+    }
+
+    public void moveSet(int setId, String... workerNames) {
+        commit(new Change.UpdateReplicaSet(setId, state.getReplicaSet(setId).modifiedVersion(), List.of(workerNames)));
+    }
+
+    /** Ends the grace period of everything that is retired, and returns all deletion records since the last call. */
+    public List<FileDeletion> purgeRetired() {
+        commit(new Operation.PurgeRetired(state.getVersion()));
+        List<FileDeletion> result = List.copyOf(deletions);
+        deletions.clear();
+        return result;
+    }
+
+    /** Returns the running workers whose disks have the file. */
+    public List<String> findHolders(long fileId) {
+        return workersByName.keySet().stream()
+                .filter(name -> Files.exists(getWorker(name).directory.getPath(fileId)))
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        workersByName.values().forEach(worker -> worker.transport.close());
+        executor.shutdownNow();
+    }
+
+    private synchronized void commit(List<? extends Change> changes, List<Long> writeIds) {
+        MetadataEditor editor = new MetadataEditor(state);
+        changes.forEach(editor::applyChange);
+        writeIds.forEach(writeId -> editor.applyChange(new Operation.CloseWrite(writeId)));
+        MetadataEditor.Result result = editor.finish();
+        state = result.state();
+        deletions.addAll(result.deletions());
+    }
+
+    private static <T> T callUnchecked(Callable<T> action) {
+        try {
+            return action.call();
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private final class SharedMembership implements MembershipService {
+        private final String localName;
+
+        SharedMembership(String localName) {
+            this.localName = localName;
+        }
+
+        @Override
+        public MembershipView getView() {
+            return new MembershipView(List.copyOf(infosByName.values()));
+        }
+
+        @Override
+        public WorkerInfo getLocalWorker() {
+            return getInfo(localName);
+        }
+
+        @Override
+        public Registration addListener(Consumer<MembershipView> listener) {
+            return () -> {};
+        }
+
+        @Override
+        public void setLoadSupplier(IntSupplier loadSupplier) {}
+
+        @Override
+        public void reportSlowNode(String workerName) {}
+    }
+
+    private final class SharedMetadata implements MetadataService {
+        @Override
+        public MetadataSnapshot getSnapshot() {
+            return state;
+        }
+
+        @Override
+        public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
+            return CompletableFuture.completedFuture(state);
+        }
+
+        @Override
+        public void addSnapshotListener(Consumer<MetadataSnapshot> listener) {}
+
+        @Override
+        public void setDeletionListener(Consumer<FileDeletion> listener) {}
+
+        @Override
+        public int allocateObjectId(Duration timeout) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long beginWrite(Duration timeout) {
+            return TestWorkers.this.beginWrite();
+        }
+
+        @Override
+        public CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
+            Optional.ofNullable(commitHooks.poll()).ifPresent(Runnable::run);
+            commit(changes, writeIds);
+            return new CommitResult(state.getVersion(), false);
+        }
+
+        @Override
+        public void abortWrite(long writeId) {
+            commit(List.of(), List.of(writeId));
+        }
+    }
+}

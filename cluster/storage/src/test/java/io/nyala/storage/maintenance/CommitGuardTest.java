@@ -1,0 +1,105 @@
+package io.nyala.storage.maintenance;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.FileIds;
+import java.util.List;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.NewFile;
+import java.nio.file.Path;
+import io.nyala.common.SqlState;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.nyala.storage.TestWorkers;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.WriteStatistics;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Worker d commits files that a, b and c hold, and removes workers. */
+class CommitGuardTest {
+    private final TestWorkers workers;
+private final MetadataService metadata;
+
+    CommitGuardTest(@TempDir Path root) {
+        workers = new TestWorkers(root, "a", "b", "c", "d");
+metadata = new GuardedMetadataService(workers.getWorker("d").peers(), workers.getWorker("d").copier());
+    }
+
+    @AfterEach
+    void stopWorkers() {
+        workers.close();
+    }
+
+    @Test
+    void refusesAFileWhoseHoldersAllRestartedWithEmptyDisks() {
+        long writeId = beginWrite();
+        NewFile file = workers.storeFile(writeId, "a", "b", "c");
+        List.of("a", "b", "c").forEach(workers::restartWithEmptyDisk);
+
+        assertThatThrownBy(() -> commitFile(file)).hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+
+        assertThat(workers.getState().isWriteClosed(writeId)).isTrue();
+        assertThat(workers.getState().getReplicaSets()).isEmpty();
+    }
+
+    @Test
+    void restoresLostReplicasBeforeTheCommit() {
+        NewFile file = workers.storeFile(beginWrite(), "a", "b", "c");
+        List.of("a", "b").forEach(workers::restartWithEmptyDisk);
+        List<String> holdersAtCommit = new ArrayList<>();
+        workers.addCommitHook(() -> holdersAtCommit.addAll(workers.findHolders(file.fileId())));
+
+        commitFile(file);
+
+        assertThat(holdersAtCommit).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void needsTwoRunningHolders() {
+        NewFile first = workers.storeFile(beginWrite(), "a", "b", "c");
+        NewFile second = workers.storeFile(beginWrite(), "a", "b", "c");
+        workers.killWorker("a");
+        commitFile(first);
+        workers.killWorker("b");
+
+        assertThatThrownBy(() -> commitFile(second)).hasMessageContaining("only 1 of the required 2 workers");
+    }
+
+    @Test
+    void refusesToRemoveTheStoppedWorkerThatHasTheOnlyReplica() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.killWorker("c");
+        List.of("a", "b").forEach(workers::restartWithEmptyDisk);
+        assertThatThrownBy(() -> removeWorkers("c")).hasMessageContaining("may have the only replica");
+
+        workers.startWorker("c");
+        removeWorkers("c");
+
+        assertThat(workers.findHolders(fileId)).contains("a");
+    }
+
+    @Test
+    void workersThatAreRemovedTogetherDoNotCountForEachOther() {
+        workers.addFile("a", "b");
+
+        assertThatThrownBy(() -> removeWorkers("a", "b")).hasMessageContaining("no other member is running");
+    }
+
+    private long beginWrite() {
+        return metadata.beginWrite();
+    }
+
+    private void commitFile(NewFile file) {
+        metadata.commitChanges(
+                List.of(new Change.AddFiles(TestWorkers.TABLE_ID, List.of(file), WriteStatistics.EMPTY)),
+                List.of(FileIds.getWriteId(file.fileId())),
+                true);
+    }
+
+    private void removeWorkers(String... names) {
+        metadata.commitChanges(
+                Stream.of(names).map(name -> new Change.SetWorkerLifecycle(name, WorkerLifecycle.REMOVED)).toList(), List.of(), true);
+    }
+}

@@ -1,0 +1,114 @@
+package io.nyala.storage.maintenance;
+
+import org.junit.jupiter.api.AfterEach;
+import io.nyala.metadata.Change;
+import io.nyala.storage.transfer.CopyMode;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.common.Futures;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import io.nyala.storage.transfer.ReplicaPins;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.nyala.storage.TestWorkers;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Worker c applies deletion records. */
+class FileDeleterTest {
+    private final TestWorkers workers;
+
+    FileDeleterTest(@TempDir Path root) {
+        workers = new TestWorkers(root, "a", "b", "c", "d");
+    }
+
+    @AfterEach
+    void stopWorkers() {
+        workers.close();
+    }
+
+    @Test
+    void deletesAbortedAndPurgedFilesOnly() {
+        long droppedId = workers.addFile("a", "b", "c");
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        long keptId = workers.addFile("a", "b", "c");
+        long openId = workers.storeFile(workers.beginWrite(), "c").fileId();
+        long abortedWriteId = workers.beginWrite();
+        workers.storeFile(abortedWriteId, "c");
+        workers.getWorker("c").peers().metadata().abortWrite(abortedWriteId);
+        assertThat(workers.findHolders(droppedId)).contains("c");
+
+        workers.purgeRetired().forEach(createDeleter()::submitDeletion);
+
+        assertThat(workers.getWorker("c").directory().copyFileIds()).containsExactlyInAnyOrder(keptId, openId);
+    }
+
+    @Test
+    void releasedWorkerHandsOverTheLastCopyBeforeItDeletesIt() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.moveSet(0, "a", "b", "d");
+        List.of("a", "b").forEach(workers::restartWithEmptyDisk);
+
+        applyRelease(createDeleter());
+
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "b", "d");
+    }
+
+    @Test
+    void releasedWorkerKeepsItsCopyUntilTwoMembersConfirm() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.moveSet(0, "a", "b", "d");
+        List.of("a", "b").forEach(workers::killWorker);
+        FileDeleter deleter = createDeleter();
+        applyRelease(deleter);
+        assertThat(workers.findHolders(fileId)).containsExactly("c", "d");
+
+        workers.startWorker("a");
+        deleter.deleteReleasedSets();
+        assertThat(workers.findHolders(fileId)).as("before the retry delay").contains("c");
+        workers.advanceClock(FileDeleter.RETRY_DELAY);
+        deleter.deleteReleasedSets();
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "d");
+    }
+
+    @Test
+    void replayedReleaseSparesASetThatTheWorkerHasRejoined() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.moveSet(0, "a", "b");
+        FileDeleter deleter = createDeleter();
+        workers.purgeRetired().forEach(deleter::submitDeletion);
+        workers.moveSet(0, "a", "b", "c");
+
+        deleter.deleteReleasedSets();
+
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void releaseSparesCopiesThatAMoveHasConfirmedUntilThatMoveIsAbandoned() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.moveSet(0, "a", "b");
+        FileDeleter deleter = createDeleter();
+        workers.purgeRetired().forEach(deleter::submitDeletion);
+        List<FileIdentity> files = FileLists.findFiles(workers.getState(), IntSet.of(0), _ -> true).stream().map(FileIdentity::of).toList();
+        Futures.awaitResult(workers.getWorker("a").copier()
+                .requestSetCopies("c", files, workers.getState().getReplicaSet(0), CopyMode.CONFIRMATION));
+
+        deleter.deleteReleasedSets();
+        assertThat(workers.findHolders(fileId)).contains("c");
+
+        workers.advanceClock(ReplicaPins.TIMEOUT);
+        deleter.deleteReleasedSets();
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "b");
+    }
+
+    private void applyRelease(FileDeleter deleter) {
+        workers.purgeRetired().forEach(deleter::submitDeletion);
+        deleter.deleteReleasedSets();
+    }
+
+    private FileDeleter createDeleter() {
+        TestWorkers.Worker worker = workers.getWorker("c");
+        return new FileDeleter(worker.peers(), worker.directory(), worker.copier(), worker.pins(), Runnable::run, workers.getClock());
+    }
+}
