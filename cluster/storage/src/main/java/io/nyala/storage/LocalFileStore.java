@@ -1,9 +1,9 @@
 package io.nyala.storage;
 
-import io.nyala.health.WorkerInfo;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.TableMetadata;
@@ -41,7 +41,7 @@ public final class LocalFileStore implements FileStore {
         return true;
     }
 
-@Override
+    @Override
     public OpenFile openLocalFile(DataFile file) {
         return opener.openFile(
                 getLocalPath(file.fileId()),

@@ -1,38 +1,38 @@
 package io.nyala.storage;
 
-import java.util.ArrayList;
-import io.nyala.storage.maintenance.GuardedMetadataService;
 import io.nyala.common.MonotonicClock;
-import io.nyala.storage.external.MovedSources;
-import io.nyala.rpc.Registration;
-import io.nyala.storage.transfer.ReplicaPins;
-import io.nyala.storage.transfer.ReplicaReports;
-import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.health.WorkerInfo;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.external.ImportServer;
+import io.nyala.storage.external.MovedSources;
 import io.nyala.storage.external.PartitionPath.ValueParser;
 import io.nyala.storage.external.TableImport;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.maintenance.GuardedMetadataService;
 import io.nyala.storage.maintenance.Maintenance;
 import io.nyala.storage.transfer.FileDownloader;
 import io.nyala.storage.transfer.FileReplicator;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.RemoteFileCache;
 import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaReports;
 import io.nyala.storage.transfer.ReplicaServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -86,10 +86,16 @@ public final class StorageService implements FileStore, AutoCloseable {
         new ReplicaServer(service.directory, service.suspects::addFile)
                 .registerHandlers(transport, service.blockingExecutor);
         service.registrations.addAll(service.reports.start());
-service.maintenance.start(service, service.guardedMetadata);
+        service.maintenance.start(service, service.guardedMetadata);
         MovedSources movedSources = new MovedSources(config.importDirectory(), service.peers);
         service.maintenance.startPolling("cleanup of moved sources", movedSources::finishClosedWrites);
-        new ImportServer(config.importDirectory(), service.peers, service.directory, service.copier, movedSources, service.fileExecutor)
+        new ImportServer(
+                        config.importDirectory(),
+                        service.peers,
+                        service.directory,
+                        service.copier,
+                        movedSources,
+                        service.fileExecutor)
                 .registerHandlers(service.blockingExecutor);
         return service;
     }
@@ -104,7 +110,7 @@ service.maintenance.start(service, service.guardedMetadata);
         return reports.isReplicaConfirmed(worker, file.fileId());
     }
 
-@Override
+    @Override
     public Path getLocalPath(long fileId) {
         return directory.getPath(fileId);
     }
@@ -143,8 +149,7 @@ service.maintenance.start(service, service.guardedMetadata);
             TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
         CompletableFuture<Change.AddFiles> result = new CompletableFuture<>();
         Future<?> task = blockingExecutor.submit(() -> result.completeAsync(
-                () -> new TableImport(peers, replicator, table, writeId, parser).importFiles(options),
-                Runnable::run));
+                () -> new TableImport(peers, replicator, table, writeId, parser).importFiles(options), Runnable::run));
         result.exceptionally(_ -> {
             task.cancel(result.isCancelled());
             return null;
@@ -164,7 +169,7 @@ service.maintenance.start(service, service.guardedMetadata);
     @Override
     public void close() {
         registrations.forEach(Registration::close);
-blockingExecutor.shutdownNow();
+        blockingExecutor.shutdownNow();
         fileExecutor.shutdownNow();
     }
 }

@@ -1,56 +1,58 @@
 package io.nyala.storage;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Callable;
+import io.nyala.common.FileTrees;
+import io.nyala.common.MonotonicClock;
+import io.nyala.health.MembershipService;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
-import io.nyala.function.expression.Expression.Column;
+import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.NodeIdentity;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.TransportConfig;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaServer;
+import io.nyala.vector.DataType;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import io.nyala.vector.DataType;
-import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.FileIds;
-import io.nyala.common.FileTrees;
-import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.List;
-import java.util.Map;
-import io.nyala.health.MembershipService;
-import io.nyala.health.MembershipView;
-import io.nyala.metadata.state.MetadataEditor;
-import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.state.MetadataState;
-import io.nyala.common.MonotonicClock;
-import io.nyala.rpc.NettyTransport;
-import io.nyala.metadata.NewFile;
-import io.nyala.rpc.NodeIdentity;
-import java.util.Objects;
-import io.nyala.metadata.state.Operation;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.nyala.storage.transfer.Peers;
-import java.util.Queue;
-import io.nyala.rpc.Registration;
-import io.nyala.storage.transfer.ReplicaCopier;
-import io.nyala.storage.local.ReplicaDirectory;
-import io.nyala.storage.transfer.ReplicaPins;
-import io.nyala.storage.transfer.ReplicaServer;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
-import java.nio.charset.StandardCharsets;
-import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.rpc.TransportConfig;
-import io.nyala.health.WorkerInfo;
-import io.nyala.health.WorkerState;
-import io.nyala.metadata.WriteStatistics;
+import java.util.zip.CRC32C;
+
 /**
  * The transfer layer of several workers in one process, over loopback connections, with one shared metadata state, a fake
  * clock and no background loops.
@@ -113,7 +115,8 @@ public final class TestWorkers implements AutoCloseable {
         ReplicaDirectory directory = callUnchecked(() -> new ReplicaDirectory(root.resolve(name)));
         SuspectReplicas suspects = new SuspectReplicas();
         ReplicaPins pins = new ReplicaPins(getClock());
-        ReplicaCopier copier = new ReplicaCopier(new StorageConfig(root, root), peers, directory, suspects, pins, executor);
+        ReplicaCopier copier =
+                new ReplicaCopier(new StorageConfig(root, root), peers, directory, suspects, pins, executor);
         copier.registerHandler();
         new ReplicaServer(directory, suspects::addFile).registerHandlers(transport, executor);
         workersByName.put(name, new Worker(transport, peers, directory, suspects, pins, copier));
@@ -121,7 +124,9 @@ public final class TestWorkers implements AutoCloseable {
 
     public void killWorker(String name) {
         WorkerInfo info = getInfo(name);
-        infosByName.put(name, new WorkerInfo(name, info.incarnation(), info.address(), name, WorkerState.DEAD, 0, false, false));
+        infosByName.put(
+                name,
+                new WorkerInfo(name, info.incarnation(), info.address(), name, WorkerState.DEAD, 0, false, false));
         Objects.requireNonNull(workersByName.remove(name)).transport.close();
     }
 
@@ -159,7 +164,14 @@ public final class TestWorkers implements AutoCloseable {
                 return fileId;
             });
         }
-        return new NewFile(fileId, content.length, 1, (int) checksum.getValue(), List.of(holderNames), new ColumnMapping(Map.of(1, "id")), List.of());
+        return new NewFile(
+                fileId,
+                content.length,
+                1,
+                (int) checksum.getValue(),
+                List.of(holderNames),
+                new ColumnMapping(Map.of(1, "id")),
+                List.of());
     }
 
     /** Returns the id of a new, committed file. */
@@ -270,7 +282,8 @@ public final class TestWorkers implements AutoCloseable {
         }
 
         @Override
-        public CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
+        public CommitResult commitChanges(
+                List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
             Optional.ofNullable(commitHooks.poll()).ifPresent(Runnable::run);
             commit(changes, writeIds);
             return new CommitResult(state.getVersion(), false);

@@ -51,7 +51,7 @@ final class AlterParser {
             case "alter" -> parseAlterColumn(tokens);
             default -> {
                 tokens.expectTokens("files", "from");
-                yield new AlterAction.ImportFiles(tokens.readText(Kind.STRING));
+                yield new AlterAction.ImportFiles(tokens.readText(Kind.STRING), tokens.acceptToken("move"));
             }
         };
     }

@@ -50,8 +50,6 @@ final class NodeCommand {
         }
     }
 
-    
-
     private static void awaitHandover(Connection connection, String name) throws SQLException, InterruptedException {
         long previousCount = Long.MAX_VALUE;
         long progressNanos = System.nanoTime();

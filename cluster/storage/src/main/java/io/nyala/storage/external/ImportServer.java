@@ -1,16 +1,10 @@
 package io.nyala.storage.external;
 
-import io.nyala.storage.proto.Acknowledgement;
-import io.nyala.storage.local.Inode;
-import io.nyala.storage.transfer.ReplicaCopier;
-import io.nyala.storage.proto.TakeSourcesRequest;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.nyala.common.DurableFiles;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.FileIds;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.rpc.Connection;
 import io.nyala.storage.StorageErrors;
@@ -19,21 +13,22 @@ import io.nyala.storage.external.SourceTree.SourceFile;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.Inode;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ImportLink;
 import io.nyala.storage.proto.LinkImportRequest;
 import io.nyala.storage.proto.LinkImportResponse;
 import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
+import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.write.WriteLayout;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -46,8 +41,6 @@ import java.util.stream.IntStream;
 public final class ImportServer {
     private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
 
-    
-
     private record InspectionKey(Inode inode, WriteLayout layout) {}
 
     @FunctionalInterface
@@ -59,8 +52,8 @@ public final class ImportServer {
     private final Peers peers;
     private final ReplicaDirectory directory;
     private final ReplicaCopier copier;
-private final MovedSources movedSources;
-private final Executor fileExecutor;
+    private final MovedSources movedSources;
+    private final Executor fileExecutor;
     private final Cache<Inode, BlockChecksums> checksums = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
             .weigher((Inode _, BlockChecksums value) -> 256 + 4 * value.blockChecksums().length)
@@ -73,9 +66,15 @@ private final Executor fileExecutor;
             .executor(Runnable::run)
             .build();
 
-    public ImportServer(Path importDirectory, Peers peers, ReplicaDirectory directory, ReplicaCopier copier, MovedSources movedSources, Executor fileExecutor) {
-this.copier = copier;
-this.movedSources = movedSources;
+    public ImportServer(
+            Path importDirectory,
+            Peers peers,
+            ReplicaDirectory directory,
+            ReplicaCopier copier,
+            MovedSources movedSources,
+            Executor fileExecutor) {
+        this.copier = copier;
+        this.movedSources = movedSources;
         this.importDirectory = importDirectory;
         this.peers = peers;
         this.directory = directory;
@@ -95,15 +94,15 @@ this.movedSources = movedSources;
         });
         peers.transport().registerHandler(Peers.TAKE_SOURCES_MESSAGE, message -> {
             TakeSourcesRequest request = message.parsePayload(TakeSourcesRequest.parser());
-            message.respondWhenComplete(
-                    CompletableFuture.supplyAsync(() -> takeSources(request, message.getConnection()), blockingExecutor));
+            message.respondWhenComplete(CompletableFuture.supplyAsync(
+                    () -> takeSources(request, message.getConnection()), blockingExecutor));
         });
     }
 
     private ListImportResponse listFiles(String relativePath, Connection client) {
         try {
             movedSources.awaitSettledTree(relativePath);
-Path requested = importDirectory.resolve(relativePath);
+            Path requested = importDirectory.resolve(relativePath);
             if (!Files.exists(requested)) {
                 return ListImportResponse.getDefaultInstance();
             }
@@ -145,7 +144,7 @@ Path requested = importDirectory.resolve(relativePath);
 
     private LinkImportResponse linkFiles(LinkImportRequest request, Connection client) {
         WriteLayout layout = ImportMessages.decodeLayout(request);
-        
+
         ImportMessages.ResponseBuilder response = new ImportMessages.ResponseBuilder();
 
         try {
@@ -199,7 +198,8 @@ Path requested = importDirectory.resolve(relativePath);
         try {
             List<ImportEntry> entries = request.getEntriesList();
             movedSources.takeSources(
-                    request.getWriteId(), request.getPath(),
+                    request.getWriteId(),
+                    request.getPath(),
                     entries.stream().map(ImportEntry::getPath).toList(),
                     taker -> runInParallel(entries, client, (entry, index) -> {
                         try {

@@ -1,35 +1,35 @@
 package io.nyala.storage.external;
 
-import java.time.Duration;
-import java.util.Map;
+import io.nyala.common.DurableFiles;
+import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.storage.transfer.Throttle;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.nio.file.DirectoryStream;
-import io.nyala.common.DurableFiles;
 import io.nyala.metadata.FileIds;
-import io.nyala.common.FileTrees;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.LinkOption;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import io.nyala.metadata.MetadataSnapshot;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.nyala.storage.transfer.Peers;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The sources of IMPORT FILES ... MOVE on one worker. They leave their paths before the commit, since all replicas may share
  * their inodes, and wait in a hidden directory of the import directory, one per write. If the write commits they are deleted;
@@ -39,7 +39,7 @@ public final class MovedSources {
     private static final Logger LOG = LoggerFactory.getLogger(MovedSources.class);
 
     /** Holds FORMAT_VERSION, the imported path, and the path of each source, separated by NUL.
- * The sources are named by their indexes. */
+     * The sources are named by their indexes. */
     private static final String PATHS_FILE_NAME = "paths";
 
     private static final String FORMAT_VERSION = "1";
@@ -73,7 +73,8 @@ public final class MovedSources {
             try (DirectoryStream<Path> paths = Files.newDirectoryStream(stagingDirectory, "[0-9]*[0-9]")) {
                 for (Path path : paths) {
                     long writeId = Long.parseLong(String.valueOf(path.getFileName()));
-                    rootsByWriteId.put(writeId, importDirectory.resolve(readPathsFile(path).get(1)));
+                    rootsByWriteId.put(
+                            writeId, importDirectory.resolve(readPathsFile(path).get(1)));
                     stagedWriteIds.add(writeId);
                 }
             }
@@ -119,11 +120,12 @@ public final class MovedSources {
     }
 
     /** @param action takes each of relativePaths, by its index */
-    void takeSources(long writeId, String rootPath, List<String> relativePaths, Consumer<SourceTaker> action) throws IOException {
+    void takeSources(long writeId, String rootPath, List<String> relativePaths, Consumer<SourceTaker> action)
+            throws IOException {
         Path directory = Files.createDirectories(getDirectory(writeId));
         rootsByWriteId.put(writeId, importDirectory.resolve(rootPath));
-try {
-String content = FORMAT_VERSION + '\0' + rootPath + '\0' + String.join("\0", relativePaths);
+        try {
+            String content = FORMAT_VERSION + '\0' + rootPath + '\0' + String.join("\0", relativePaths);
             DurableFiles.replaceFile(directory.resolve(PATHS_FILE_NAME), content.getBytes(StandardCharsets.UTF_8));
             DurableFiles.syncPath(stagingDirectory);
             DurableFiles.syncPath(importDirectory);
@@ -150,15 +152,14 @@ String content = FORMAT_VERSION + '\0' + rootPath + '\0' + String.join("\0", rel
     /** A write whose files have all been purged since counts as aborted. Its sources then share no inode with a replica. */
     private static LongSet findCommittedWrites(MetadataSnapshot snapshot, LongSet writeIds) {
         LongSet committedIds = new LongOpenHashSet();
-        Stream.concat(snapshot.getTables().flatMap(table -> table.getManifests().stream()), snapshot.getRetiredManifests().stream())
-                .forEach(manifest -> {
-                    for (int index = 0; index < manifest.getFileCount(); index++) {
-                        long writeId = FileIds.getWriteId(manifest.getFileId(index));
-                        if (writeIds.contains(writeId)) {
-                            committedIds.add(writeId);
-                        }
-                    }
-                });
+        snapshot.getTables().flatMap(table -> table.getManifests().stream()).forEach(manifest -> {
+            for (int index = 0; index < manifest.getFileCount(); index++) {
+                long writeId = FileIds.getWriteId(manifest.getFileId(index));
+                if (writeIds.contains(writeId)) {
+                    committedIds.add(writeId);
+                }
+            }
+        });
         return committedIds;
     }
 
@@ -187,9 +188,11 @@ String content = FORMAT_VERSION + '\0' + rootPath + '\0' + String.join("\0", rel
     /** A crash may have left directory without the file, in which case no source has been taken. */
     private static List<String> readPathsFile(Path directory) throws IOException {
         Path file = directory.resolve(PATHS_FILE_NAME);
-        List<String> fields = Files.exists(file) ? List.of(Files.readString(file).split("\0", -1)) : List.of(FORMAT_VERSION, "");
+        List<String> fields =
+                Files.exists(file) ? List.of(Files.readString(file).split("\0", -1)) : List.of(FORMAT_VERSION, "");
         if (!fields.getFirst().equals(FORMAT_VERSION)) {
-            throw new IOException("%s has format version %s, and this build reads version %s".formatted(file, fields.getFirst(), FORMAT_VERSION));
+            throw new IOException("%s has format version %s, and this build reads version %s"
+                    .formatted(file, fields.getFirst(), FORMAT_VERSION));
         }
         return fields;
     }

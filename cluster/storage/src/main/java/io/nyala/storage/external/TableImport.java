@@ -1,8 +1,5 @@
 package io.nyala.storage.external;
 
-import io.nyala.storage.proto.Acknowledgement;
-import io.nyala.storage.ImportOptions;
-import io.nyala.storage.proto.TakeSourcesRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -20,9 +17,11 @@ import io.nyala.metadata.NewFile;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.WriteStatistics;
+import io.nyala.storage.ImportOptions;
 import io.nyala.storage.StorageErrors;
 import io.nyala.storage.external.PartitionPath.ValueParser;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ImportLink;
 import io.nyala.storage.proto.InspectedFile;
@@ -30,6 +29,7 @@ import io.nyala.storage.proto.LinkImportRequest;
 import io.nyala.storage.proto.LinkImportResponse;
 import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
+import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.FileReplicator;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaPlacement;
@@ -76,7 +76,7 @@ public final class TableImport {
     private final TableMetadata table;
     private final long writeId;
     private final ValueParser parser;
-private final int minimumCount;
+    private final int minimumCount;
 
     public TableImport(Peers peers, FileReplicator replicator, TableMetadata table, long writeId, ValueParser parser) {
         this.peers = peers;
@@ -84,7 +84,7 @@ private final int minimumCount;
         this.table = table;
         this.writeId = writeId;
         this.parser = parser;
-minimumCount = peers.createPlacement().getMinimumCount();
+        minimumCount = peers.createPlacement().getMinimumCount();
     }
 
     /** Blocks until every file is durable on enough workers. */
@@ -133,7 +133,11 @@ minimumCount = peers.createPlacement().getMinimumCount();
             if (listing.getEntriesCount() > 0) {
                 requests.put(
                         workerName,
-                        TakeSourcesRequest.newBuilder().setWriteId(writeId).setPath(path).addAllEntries(listing.getEntriesList()).build());
+                        TakeSourcesRequest.newBuilder()
+                                .setWriteId(writeId)
+                                .setPath(path)
+                                .addAllEntries(listing.getEntriesList())
+                                .build());
             }
         });
         sendRequests(Peers.TAKE_SOURCES_MESSAGE, requests, Acknowledgement.parser());
@@ -221,14 +225,14 @@ minimumCount = peers.createPlacement().getMinimumCount();
             String inspectorName = candidate.holderNames.get(
                     Math.floorMod(candidate.entry.getChecksum(), candidate.holderNames.size()));
             boolean needsCopy = !isMove && candidate.holderNames.size() >= minimumCount;
-Integer weight = countsByContent.remove(new Content(candidate.entry));
+            Integer weight = countsByContent.remove(new Content(candidate.entry));
             for (String holderName : candidate.holderNames) {
                 builders.computeIfAbsent(holderName, _ -> template.toBuilder())
                         .addLinks(ImportLink.newBuilder()
                                 .setEntry(candidate.entry)
                                 .setFileId(FileIds.createFileId(writeId, index))
                                 .setShouldInspect(holderName.equals(inspectorName))
-.setShouldCopy(needsCopy && holderName.equals(inspectorName))
+                                .setShouldCopy(needsCopy && holderName.equals(inspectorName))
                                 .setStatisticsWeight(weight == null ? 0 : weight));
             }
         }

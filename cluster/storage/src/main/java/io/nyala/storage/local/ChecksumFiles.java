@@ -1,10 +1,10 @@
 package io.nyala.storage.local;
 
-import java.io.InputStream;
-import java.nio.file.LinkOption;
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,8 @@ public final class ChecksumFiles {
     }
 
     /** Copies source to the new file target, without fsync. Returns null if the copy does not match file. */
-    public static @Nullable BlockChecksums copyVerified(Path source, Path target, FileIdentity file) throws IOException {
+    public static @Nullable BlockChecksums copyVerified(Path source, Path target, FileIdentity file)
+            throws IOException {
         try (InputStream input = Files.newInputStream(source, LinkOption.NOFOLLOW_LINKS)) {
             Files.copy(input, target);
         }
@@ -40,7 +41,7 @@ public final class ChecksumFiles {
         return checksums.matchesFile(file) ? checksums : null;
     }
 
-public static void saveChecksums(Path dataPath, BlockChecksums checksums) {
+    public static void saveChecksums(Path dataPath, BlockChecksums checksums) {
         try {
             if (checksums.sizeBytes() >= MIN_DATA_BYTES) {
                 Files.write(getChecksumPath(dataPath), checksums.encodeChecksums());

@@ -1,12 +1,12 @@
 package io.nyala.storage.local;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.nyala.common.DurableFiles;
-import java.nio.file.FileSystemException;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Set;
-import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Calls fsync on files that may have been fsynced before. Linux reports a failed write-back once and then treats the

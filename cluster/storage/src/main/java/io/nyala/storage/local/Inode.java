@@ -1,12 +1,13 @@
 package io.nyala.storage.local;
 
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.FileSystemException;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+
 /** Equal for all hard links to one unmodified file. */
 public record Inode(Object fileKey, long sizeBytes, FileTime modifiedTime) {
     public Inode(BasicFileAttributes attributes) {

@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
@@ -33,7 +32,7 @@ public final class ReplicaDirectory {
     private final Path fileDirectory;
     private final Path temporaryDirectory;
     private final FileSyncer syncer = new FileSyncer();
-private final AtomicLong temporaryCount = new AtomicLong();
+    private final AtomicLong temporaryCount = new AtomicLong();
     private final Long2ObjectMap<LongSet> fileIdsByWriteId = new Long2ObjectOpenHashMap<>();
 
     /** Creates the layout under root if it is absent, and deletes the temporary files of the previous process. */
@@ -171,7 +170,7 @@ private final AtomicLong temporaryCount = new AtomicLong();
         return fileIds;
     }
 
-public long getUsableBytes() {
+    public long getUsableBytes() {
         return fileDirectory.toFile().getUsableSpace();
     }
 

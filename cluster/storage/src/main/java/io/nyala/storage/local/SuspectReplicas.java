@@ -1,10 +1,11 @@
 package io.nyala.storage.local;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.HashSet;
-import java.util.concurrent.Semaphore;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+
 /** The ids of this worker's replicas that were reported as missing or corrupt, and are not yet restored. Thread-safe. */
 public final class SuspectReplicas {
     private final Set<Long> fileIds = ConcurrentHashMap.newKeySet();

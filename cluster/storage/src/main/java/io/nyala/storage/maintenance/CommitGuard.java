@@ -1,28 +1,29 @@
 package io.nyala.storage.maintenance;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.nyala.storage.local.FileIdentity;
-import io.nyala.metadata.FileIds;
 import io.nyala.common.Futures;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
-import java.util.Map;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.NewFile;
-import io.nyala.common.NyalaException;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
-import io.nyala.common.SqlState;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.TreeMap;
-import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.WorkerLifecycle;
+
 /** Refuses a commit that relies on replicas which their workers no longer confirm. Its methods block. */
 final class CommitGuard {
     private final Peers peers;
@@ -44,7 +45,9 @@ final class CommitGuard {
         Map<HolderGroup, List<FileIdentity>> filesByGroup = new HashMap<>();
         for (NewFile file : files) {
             filesByGroup
-                    .computeIfAbsent(new HolderGroup(FileIds.getWriteId(file.fileId()), file.workerNames()), _ -> new ArrayList<>())
+                    .computeIfAbsent(
+                            new HolderGroup(FileIds.getWriteId(file.fileId()), file.workerNames()),
+                            _ -> new ArrayList<>())
                     .add(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
         }
         Map<HolderGroup, Map<String, CompletableFuture<?>>> confirmations = new HashMap<>();
@@ -85,7 +88,8 @@ final class CommitGuard {
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "cannot remove %s, which may have the only replica of a file of replica set %s: %s"
                                     .formatted(String.join(", ", removedNames), memberNames, problem))
-                    .withHint("Start a worker that has the files, or drop their partitions; system.files lists them with live_replica_count = 0.");
+                    .withHint(
+                            "Start a worker that has the files, or drop their partitions; system.files lists them with live_replica_count = 0.");
         });
     }
 

@@ -1,26 +1,25 @@
 package io.nyala.storage.maintenance;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import io.nyala.storage.local.FileIdentity;
 import io.nyala.common.Futures;
-import java.util.Map;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
-import io.nyala.storage.transfer.ReplicaCopier;
-import io.nyala.storage.transfer.ReplicaPins;
-import io.nyala.storage.transfer.ReplicaPlacement;
-import io.nyala.metadata.ReplicaSet;
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ReplicaSet;
+import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaPlacement;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
@@ -32,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FileDeleter {
     private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
-static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+    static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
     final LongAdder deletedCount = new LongAdder();
 
@@ -44,7 +43,13 @@ static final Duration RETRY_DELAY = Duration.ofSeconds(10);
     private final MonotonicClock clock;
     private final Map<Integer, Long> dueNanosByReleasedSetId = new ConcurrentHashMap<>();
 
-    FileDeleter(Peers peers, ReplicaDirectory directory, ReplicaCopier copier, ReplicaPins pins, Executor executor, MonotonicClock clock) {
+    FileDeleter(
+            Peers peers,
+            ReplicaDirectory directory,
+            ReplicaCopier copier,
+            ReplicaPins pins,
+            Executor executor,
+            MonotonicClock clock) {
         this.peers = peers;
         this.directory = directory;
         this.copier = copier;
@@ -73,7 +78,9 @@ static final Duration RETRY_DELAY = Duration.ofSeconds(10);
     /** Deletes this worker's copies of the sets that it has been released from, and retries those that it must keep for now. */
     void deleteReleasedSets() {
         dueNanosByReleasedSetId.forEach((setId, dueNanos) -> {
-            if (clock.getNanos() - dueNanos >= 0 && dueNanosByReleasedSetId.remove(setId, dueNanos) && !deleteReleasedFiles(setId)) {
+            if (clock.getNanos() - dueNanos >= 0
+                    && dueNanosByReleasedSetId.remove(setId, dueNanos)
+                    && !deleteReleasedFiles(setId)) {
                 dueNanosByReleasedSetId.putIfAbsent(setId, clock.getNanos() + RETRY_DELAY.toNanos());
             }
         });
@@ -134,7 +141,11 @@ static final Duration RETRY_DELAY = Duration.ofSeconds(10);
                 Futures.awaitResult(copier.requestConfirmation(name, files, sourceNames));
                 confirmedCount++;
             } catch (NyalaException e) {
-                LOG.info("Worker {} does not confirm the files of replica set {}: {}", name, set.workerNames(), e.getMessage());
+                LOG.info(
+                        "Worker {} does not confirm the files of replica set {}: {}",
+                        name,
+                        set.workerNames(),
+                        e.getMessage());
             }
         }
         return confirmedCount >= Math.min(set.workerNames().size(), ReplicaPlacement.REPLICA_COUNT - 1);

@@ -1,19 +1,19 @@
 package io.nyala.storage.maintenance;
 
-import java.util.stream.Collectors;
-import io.nyala.storage.local.FileIdentity;
-import java.util.Map;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ReplicaSet;
+import io.nyala.storage.local.FileIdentity;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** Passes over all manifests of a snapshot. They create objects only for the files that they return. */
 final class FileLists {
@@ -56,10 +56,11 @@ final class FileLists {
 
     static Map<Integer, List<FileIdentity>> groupBySetId(List<DataFile> files) {
         return files.stream()
-                .collect(Collectors.groupingBy(DataFile::replicaSetId, Collectors.mapping(FileIdentity::of, Collectors.toList())));
+                .collect(Collectors.groupingBy(
+                        DataFile::replicaSetId, Collectors.mapping(FileIdentity::of, Collectors.toList())));
     }
 
-static Int2LongMap sumBytesBySetId(MetadataSnapshot snapshot) {
+    static Int2LongMap sumBytesBySetId(MetadataSnapshot snapshot) {
         Int2LongOpenHashMap bytesBySetId = new Int2LongOpenHashMap();
         for (Manifest manifest : listManifests(snapshot)) {
             for (int index = 0; index < manifest.getFileCount(); index++) {

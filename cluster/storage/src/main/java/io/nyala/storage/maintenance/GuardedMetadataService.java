@@ -1,22 +1,23 @@
 package io.nyala.storage.maintenance;
 
-import java.util.ArrayList;
+import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.time.Duration;
 import io.nyala.metadata.FileDeletion;
-import java.util.List;
-import java.util.Map;
-import io.nyala.health.MembershipView;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.NewFile;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
-import io.nyala.metadata.WorkerLifecycle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
 /** The metadata service for everything that commits data files or removes workers: commits pass CommitGuard first. */
 public final class GuardedMetadataService implements MetadataService {
     /** The confirmations may take this fraction of a commit's timeout. */
@@ -48,7 +49,9 @@ public final class GuardedMetadataService implements MetadataService {
         Duration remainingTimeout;
         try {
             guard.checkNewFiles(
-                    changes.stream().flatMap(change -> listNewFiles(change).stream()).toList(),
+                    changes.stream()
+                            .flatMap(change -> listNewFiles(change).stream())
+                            .toList(),
                     initialViewsByWriteId,
                     timeout.dividedBy(CONFIRMATION_TIMEOUT_DIVISOR));
             remainingTimeout = timeout.minusMillis((System.nanoTime() - startNanos) / 1_000_000);

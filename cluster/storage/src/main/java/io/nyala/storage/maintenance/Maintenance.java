@@ -1,15 +1,15 @@
 package io.nyala.storage.maintenance;
 
 import io.nyala.common.MonotonicClock;
-import io.nyala.storage.transfer.ReplicaPins;
-import io.nyala.storage.transfer.ReplicaReports;
-import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.StorageConfig;
 import io.nyala.storage.StorageStatistics;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaReports;
 import io.nyala.storage.transfer.Throttle;
 import java.time.Duration;
 import java.util.Comparator;
@@ -41,8 +41,8 @@ public final class Maintenance {
     private final ReplicaDirectory directory;
     private final ExecutorService executor;
     private final SuspectReplicas suspects;
-private final ReplicaReports reports;
-private final ReplicaRestorer restorer;
+    private final ReplicaReports reports;
+    private final ReplicaRestorer restorer;
     private final ReplicaAuditor auditor;
     private final ReplicaSetMover mover;
     private final FileDeleter deleter;
@@ -53,9 +53,13 @@ private final ReplicaRestorer restorer;
             StorageConfig config,
             Peers peers,
             ReplicaDirectory directory,
-            ReplicaCopier copier, SuspectReplicas suspects, ReplicaReports reports, ReplicaPins pins, ExecutorService executor) {
-this.suspects = suspects;
-this.reports = reports;
+            ReplicaCopier copier,
+            SuspectReplicas suspects,
+            ReplicaReports reports,
+            ReplicaPins pins,
+            ExecutorService executor) {
+        this.suspects = suspects;
+        this.reports = reports;
         this.config = config;
         this.peers = peers;
         this.directory = directory;
@@ -67,7 +71,7 @@ this.reports = reports;
     }
 
     /** @param committer commits the results of compaction */
-public void start(FileStore store, GuardedMetadataService committer) {
+    public void start(FileStore store, GuardedMetadataService committer) {
         peers.metadata().setDeletionListener(deletion -> {
             if (!executor.isShutdown()) {
                 deleter.submitDeletion(deletion);
@@ -91,17 +95,16 @@ public void start(FileStore store, GuardedMetadataService committer) {
                 "compaction",
                 config.compactionDelay(),
                 config.compactionDelay(),
-                new Compactor(new Peers(peers.transport(), peers.membership(), committer), store, mergedFileCount)::runRound);
+                new Compactor(new Peers(peers.transport(), peers.membership(), committer), store, mergedFileCount)
+                        ::runRound);
     }
-
-    
 
     /** Runs task every POLL_INTERVAL on a thread of its own. */
     public void startPolling(String name, Runnable task) {
         startLoop(name, POLL_INTERVAL, POLL_INTERVAL, task::run);
     }
 
-public StorageStatistics getStatistics() {
+    public StorageStatistics getStatistics() {
         return new StorageStatistics(
                 directory.getFileCount(),
                 directory.getUsableBytes(),

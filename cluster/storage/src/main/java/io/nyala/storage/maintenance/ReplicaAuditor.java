@@ -1,23 +1,24 @@
 package io.nyala.storage.maintenance;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import io.nyala.metadata.DataFile;
-import java.time.Duration;
-import io.nyala.storage.local.FileIdentity;
-import java.util.HashSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.storage.transfer.Peers;
-import java.util.function.Predicate;
+import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
-import java.util.Set;
 import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.Throttle;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+
 /** Finds the replicas that this worker should hold and does not, including those that no query reads. */
 final class ReplicaAuditor {
     /** Long enough for this worker to learn of every write that began before its start, though none was a sync commit. */
@@ -53,9 +54,11 @@ final class ReplicaAuditor {
      */
     void findMissingReplicas() {
         boolean isFirstSearch = checkedVersion < 0;
-        boolean isSecondSearch =
-                !isFirstSearch && !isSecondSearchDone && System.nanoTime() - firstSearchNanos >= SECOND_SEARCH_DELAY.toNanos();
-        MetadataSnapshot snapshot = isFirstSearch ? peers.awaitCurrentSnapshot() : peers.metadata().getSnapshot();
+        boolean isSecondSearch = !isFirstSearch
+                && !isSecondSearchDone
+                && System.nanoTime() - firstSearchNanos >= SECOND_SEARCH_DELAY.toNanos();
+        MetadataSnapshot snapshot =
+                isFirstSearch ? peers.awaitCurrentSnapshot() : peers.metadata().getSnapshot();
         firstSearchNanos = isFirstSearch ? System.nanoTime() : firstSearchNanos;
         if (earlierWriteIds.removeIf(snapshot::isWriteClosed) || isFirstSearch || isSecondSearch) {
             IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());

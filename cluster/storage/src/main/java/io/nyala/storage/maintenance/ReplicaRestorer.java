@@ -1,21 +1,17 @@
 package io.nyala.storage.maintenance;
 
-import io.nyala.storage.transfer.CopyMode;
-import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -39,17 +35,14 @@ final class ReplicaRestorer {
     private long retrySeconds = 1;
 
     ReplicaRestorer(Peers peers, ReplicaCopier copier, SuspectReplicas suspects) {
-this.suspects = suspects;
+        this.suspects = suspects;
         this.peers = peers;
         this.copier = copier;
     }
 
-    
-
     /** Waits for a report or for the time to retry earlier failures, and handles all pending files. */
     void restoreReplicas() throws InterruptedException {
-        boolean hasReport =
-                suspects.awaitAddition(suspects.getFileCount() == 0 ? Long.MAX_VALUE : retrySeconds);
+        boolean hasReport = suspects.awaitAddition(suspects.getFileCount() == 0 ? Long.MAX_VALUE : retrySeconds);
         retrySeconds = hasReport ? 1 : Math.min(2 * retrySeconds, MAX_RETRY_SECONDS);
         Set<Long> fileIds = suspects.copyFileIds();
         MetadataSnapshot snapshot = peers.metadata().getSnapshot();
@@ -79,7 +72,8 @@ this.suspects = suspects;
     private List<String> restoreFile(DataFile file, MetadataSnapshot snapshot) {
         List<String> sourceNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames();
         try {
-            Futures.awaitResult(copier.requestCopies(peers.getLocalName(), List.of(FileIdentity.of(file)), sourceNames, CopyMode.REPAIR));
+            Futures.awaitResult(copier.requestCopies(
+                    peers.getLocalName(), List.of(FileIdentity.of(file)), sourceNames, CopyMode.REPAIR));
             suspects.removeFile(file.fileId());
             restoredCount.increment();
             return List.of();

@@ -1,17 +1,16 @@
 package io.nyala.storage.maintenance;
 
-import io.nyala.storage.transfer.CopyMode;
-import io.nyala.common.MonotonicClock;
 import io.nyala.common.Futures;
+import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ReplicaSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.maintenance.RepairPlanner.Move;
+import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -33,7 +32,7 @@ final class ReplicaSetMover {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSetMover.class);
     private static final int BATCH_FILE_COUNT = 32;
     private static final int CONFIRMATION_FILE_COUNT = 1024;
-private static final int CONCURRENT_BATCH_COUNT = 3;
+    private static final int CONCURRENT_BATCH_COUNT = 3;
     private static final int MAX_COMMIT_ATTEMPTS = 20;
     private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -42,12 +41,12 @@ private static final int CONCURRENT_BATCH_COUNT = 3;
     private final Peers peers;
     private final ReplicaCopier copier;
     private final RepairPlanner planner;
-private final MonotonicClock clock;
+    private final MonotonicClock clock;
     private final Map<String, Long> workerFailureNanos = new HashMap<>();
     private final Map<Integer, Long> setFailureNanos = new HashMap<>();
 
     ReplicaSetMover(Peers peers, ReplicaCopier copier, Duration repairDelay, MonotonicClock clock) {
-this.clock = clock;
+        this.clock = clock;
         this.peers = peers;
         this.copier = copier;
         planner = new RepairPlanner(peers.getLocalName(), repairDelay, clock.getNanos());
@@ -107,7 +106,9 @@ this.clock = clock;
             List<FileIdentity> files = FileLists.findFiles(snapshot, IntSet.of(set.id()), _ -> true).stream()
                     .map(FileIdentity::of)
                     .toList();
-            List<FileIdentity> newFiles = files.stream().filter(file -> copiedFileIds.add(file.fileId())).toList();
+            List<FileIdentity> newFiles = files.stream()
+                    .filter(file -> copiedFileIds.add(file.fileId()))
+                    .toList();
             if (targetNames.isEmpty() && !files.isEmpty()) {
                 throw new NyalaException(SqlState.CONNECTION_FAILURE, "none of the remaining workers is running");
             }

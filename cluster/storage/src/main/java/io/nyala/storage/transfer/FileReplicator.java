@@ -52,7 +52,8 @@ public final class FileReplicator {
             List<String> holderNames = addHolders(
                     startIndex,
                     List.of(),
-                    target -> copier.requestCopies(target, List.of(file), List.of(peers.getLocalName()), CopyMode.WRITE));
+                    target ->
+                            copier.requestCopies(target, List.of(file), List.of(peers.getLocalName()), CopyMode.WRITE));
             if (!holderNames.contains(peers.getLocalName())) {
                 directory.deleteFile(file.fileId());
             }

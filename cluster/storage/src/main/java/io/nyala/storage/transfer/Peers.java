@@ -30,7 +30,7 @@ public record Peers(RpcTransport transport, MembershipService membership, Metada
     public static final int SUBSCRIBE_MESSAGE = 75;
 
     public static final int REPORT_MESSAGE = 76;
-public static final int TAKE_SOURCES_MESSAGE = 77;
+    public static final int TAKE_SOURCES_MESSAGE = 77;
 
     public String getLocalName() {
         return transport.getLocalIdentity().name();

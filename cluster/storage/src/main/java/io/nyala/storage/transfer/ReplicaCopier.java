@@ -1,45 +1,45 @@
 package io.nyala.storage.transfer;
 
-import java.util.stream.Gatherers;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.nio.file.Path;
-import io.nyala.metadata.ReplicaSet;
-import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.FileIds;
+import io.nyala.metadata.ReplicaSet;
 import io.nyala.storage.ReplicaFailureException;
 import io.nyala.storage.StorageConfig;
 import io.nyala.storage.StorageErrors;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.CopyRequest;
 import io.nyala.storage.proto.FileCopy;
 import io.nyala.storage.transfer.FileDownloader.Download;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Requests and makes durable copies of files. The receiver always pulls, so it controls the rate. */
 public final class ReplicaCopier {
-private static final Logger LOG = LoggerFactory.getLogger(ReplicaCopier.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaCopier.class);
     private static final int MAX_CONCURRENT_COPIES = 8;
     private static final Duration BASE_COPY_TIMEOUT = Duration.ofMinutes(2);
     private static final int CONFIRMATION_FILE_COUNT = 1024;
-private static final long MIN_BYTES_PER_SECOND = 512 * 1024;
+    private static final long MIN_BYTES_PER_SECOND = 512 * 1024;
 
     private final Peers peers;
     private final ReplicaDirectory directory;
     private final FileDownloader downloader;
-private final SuspectReplicas suspects;
-private final ReplicaPins pins;
+    private final SuspectReplicas suspects;
+    private final ReplicaPins pins;
     private final Executor executor;
     private final long reservedBytes;
     private final Throttle repairThrottle;
@@ -47,9 +47,15 @@ private final ReplicaPins pins;
     private final Semaphore repairPermits = new Semaphore(MAX_CONCURRENT_COPIES / 2, true);
 
     /** @param executor runs tasks that block */
-    public ReplicaCopier(StorageConfig config, Peers peers, ReplicaDirectory directory, SuspectReplicas suspects, ReplicaPins pins, Executor executor) {
-this.suspects = suspects;
-this.pins = pins;
+    public ReplicaCopier(
+            StorageConfig config,
+            Peers peers,
+            ReplicaDirectory directory,
+            SuspectReplicas suspects,
+            ReplicaPins pins,
+            Executor executor) {
+        this.suspects = suspects;
+        this.pins = pins;
         this.peers = peers;
         this.directory = directory;
         this.executor = executor;
@@ -85,15 +91,20 @@ this.pins = pins;
     public CompletableFuture<?> requestConfirmation(
             String targetName, List<FileIdentity> files, List<String> sourceNames) {
         CompletableFuture<?> confirmed = CompletableFuture.completedFuture(null);
-        for (List<FileIdentity> batch : files.stream().gather(Gatherers.windowFixed(CONFIRMATION_FILE_COUNT)).toList()) {
-            confirmed = confirmed.thenCompose(_ -> requestCopies(targetName, batch, sourceNames, CopyMode.CONFIRMATION));
+        for (List<FileIdentity> batch : files.stream()
+                .gather(Gatherers.windowFixed(CONFIRMATION_FILE_COUNT))
+                .toList()) {
+            confirmed =
+                    confirmed.thenCompose(_ -> requestCopies(targetName, batch, sourceNames, CopyMode.CONFIRMATION));
         }
         return confirmed;
     }
 
     private static CopyRequest.Builder createRequest(String targetName, List<String> sourceNames, CopyMode mode) {
         return CopyRequest.newBuilder()
-                .addAllSourceNames(sourceNames.stream().filter(name -> !name.equals(targetName)).toList())
+                .addAllSourceNames(sourceNames.stream()
+                        .filter(name -> !name.equals(targetName))
+                        .toList())
                 .setIsRepair(mode != CopyMode.WRITE)
                 .setIsConfirmation(mode == CopyMode.CONFIRMATION);
     }
@@ -146,7 +157,8 @@ this.pins = pins;
         permits.acquireUninterruptibly();
         try {
             if (request.hasJoinedSetId()) {
-                pins.pinSet(new ReplicaSet(request.getJoinedSetId(), request.getSourceNamesList(), request.getJoinedSetVersion()));
+                pins.pinSet(new ReplicaSet(
+                        request.getJoinedSetId(), request.getSourceNamesList(), request.getJoinedSetVersion()));
             }
             ReplicaFailureException sourceFailure = null;
             for (FileCopy file : request.getFilesList()) {

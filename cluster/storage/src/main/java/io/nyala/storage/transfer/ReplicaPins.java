@@ -1,10 +1,11 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.common.MonotonicClock;
+import io.nyala.metadata.ReplicaSet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import io.nyala.common.MonotonicClock;
-import io.nyala.metadata.ReplicaSet;
+
 /**
  * Keeps this worker from deleting its copies of a replica set that it is about to join. The metadata does not assign them
  * to it yet, so they look like surplus copies. Thread-safe.

@@ -1,26 +1,27 @@
 package io.nyala.storage.transfer;
 
-import io.nyala.storage.proto.Acknowledgement;
-import java.util.concurrent.ConcurrentHashMap;
-import java.sql.Connection;
-import java.time.Duration;
-import java.util.HashSet;
-import io.nyala.rpc.InboundMessage;
-import io.nyala.rpc.Lane;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Map;
 import io.nyala.health.MembershipView;
-import org.jspecify.annotations.Nullable;
-import io.nyala.rpc.Registration;
-import io.nyala.storage.proto.ReplicaReport;
-import io.nyala.rpc.RpcTransport;
-import java.util.Set;
-import io.nyala.storage.local.SuspectReplicas;
-import java.util.TreeSet;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.InboundMessage;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.proto.Acknowledgement;
+import io.nyala.storage.proto.ReplicaReport;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Tracks which replicas each worker has confirmed since its last start. Every worker subscribes to every other one over
  * their control connection. A report is valid for as long as that connection is open, so it never outlives its sender's
@@ -34,7 +35,10 @@ public final class ReplicaReports {
     private static final Duration SUBSCRIBE_TIMEOUT = Duration.ofSeconds(10);
 
     /** @param suspectFileIds null while the worker confirms nothing */
-    private record Subscription(long incarnation, Connection connection, @Nullable LongSet suspectFileIds) {}
+    private record Subscription(
+            long incarnation,
+            Connection connection,
+            @Nullable LongSet suspectFileIds) {}
 
     private final Peers peers;
     private final SuspectReplicas suspects;
@@ -68,9 +72,9 @@ public final class ReplicaReports {
     /** States that every replica which this worker should hold and lacks is now among the suspect ones. */
     public void markDiskChecked() {
         if (!isDiskChecked) {
-isDiskChecked = true;
-schedulePublication();
-}
+            isDiskChecked = true;
+            schedulePublication();
+        }
     }
 
     /** Sends a change of the suspect replicas now, instead of within UPDATE_INTERVAL. */
@@ -96,7 +100,9 @@ schedulePublication();
             Subscription existing = subscriptionsByName.get(worker.name());
             if (worker.state() == WorkerState.ALIVE
                     && !worker.name().equals(peers.getLocalName())
-                    && (existing == null || existing.incarnation != worker.incarnation() || !existing.connection.isOpen())) {
+                    && (existing == null
+                            || existing.incarnation != worker.incarnation()
+                            || !existing.connection.isOpen())) {
                 subscribeToWorker(worker);
             }
         }
@@ -107,7 +113,11 @@ schedulePublication();
         Subscription subscription = new Subscription(worker.incarnation(), connection, null);
         subscriptionsByName.put(worker.name(), subscription);
         connection
-                .request(Peers.SUBSCRIBE_MESSAGE, Acknowledgement.getDefaultInstance(), Acknowledgement.parser(), SUBSCRIBE_TIMEOUT)
+                .request(
+                        Peers.SUBSCRIBE_MESSAGE,
+                        Acknowledgement.getDefaultInstance(),
+                        Acknowledgement.parser(),
+                        SUBSCRIBE_TIMEOUT)
                 .whenComplete((_, error) -> {
                     if (error != null) {
                         subscriptionsByName.remove(worker.name(), subscription);

@@ -1,30 +1,33 @@
 package io.nyala.storage.maintenance;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import io.nyala.metadata.Change;
-import io.nyala.metadata.FileIds;
-import java.util.List;
-import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.NewFile;
-import java.nio.file.Path;
-import io.nyala.common.SqlState;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.nyala.storage.TestWorkers;
-import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.WriteStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.storage.TestWorkers;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Worker d commits files that a, b and c hold, and removes workers. */
 class CommitGuardTest {
     private final TestWorkers workers;
-private final MetadataService metadata;
+    private final MetadataService metadata;
 
     CommitGuardTest(@TempDir Path root) {
         workers = new TestWorkers(root, "a", "b", "c", "d");
-metadata = new GuardedMetadataService(workers.getWorker("d").peers(), workers.getWorker("d").copier());
+        metadata = new GuardedMetadataService(
+                workers.getWorker("d").peers(), workers.getWorker("d").copier());
     }
 
     @AfterEach
@@ -38,7 +41,8 @@ metadata = new GuardedMetadataService(workers.getWorker("d").peers(), workers.ge
         NewFile file = workers.storeFile(writeId, "a", "b", "c");
         List.of("a", "b", "c").forEach(workers::restartWithEmptyDisk);
 
-        assertThatThrownBy(() -> commitFile(file)).hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+        assertThatThrownBy(() -> commitFile(file))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
 
         assertThat(workers.getState().isWriteClosed(writeId)).isTrue();
         assertThat(workers.getState().getReplicaSets()).isEmpty();
@@ -100,6 +104,10 @@ metadata = new GuardedMetadataService(workers.getWorker("d").peers(), workers.ge
 
     private void removeWorkers(String... names) {
         metadata.commitChanges(
-                Stream.of(names).map(name -> new Change.SetWorkerLifecycle(name, WorkerLifecycle.REMOVED)).toList(), List.of(), true);
+                Stream.of(names)
+                        .map(name -> new Change.SetWorkerLifecycle(name, WorkerLifecycle.REMOVED))
+                        .toList(),
+                List.of(),
+                true);
     }
 }

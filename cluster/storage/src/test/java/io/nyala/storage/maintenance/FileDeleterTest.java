@@ -1,19 +1,21 @@
 package io.nyala.storage.maintenance;
 
-import org.junit.jupiter.api.AfterEach;
-import io.nyala.metadata.Change;
-import io.nyala.storage.transfer.CopyMode;
-import io.nyala.storage.local.FileIdentity;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nyala.common.Futures;
+import io.nyala.metadata.Change;
+import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.transfer.CopyMode;
+import io.nyala.storage.transfer.ReplicaPins;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import io.nyala.storage.transfer.ReplicaPins;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import io.nyala.storage.TestWorkers;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Worker c applies deletion records. */
 class FileDeleterTest {
     private final TestWorkers workers;
@@ -90,8 +92,11 @@ class FileDeleterTest {
         workers.moveSet(0, "a", "b");
         FileDeleter deleter = createDeleter();
         workers.purgeRetired().forEach(deleter::submitDeletion);
-        List<FileIdentity> files = FileLists.findFiles(workers.getState(), IntSet.of(0), _ -> true).stream().map(FileIdentity::of).toList();
-        Futures.awaitResult(workers.getWorker("a").copier()
+        List<FileIdentity> files = FileLists.findFiles(workers.getState(), IntSet.of(0), _ -> true).stream()
+                .map(FileIdentity::of)
+                .toList();
+        Futures.awaitResult(workers.getWorker("a")
+                .copier()
                 .requestSetCopies("c", files, workers.getState().getReplicaSet(0), CopyMode.CONFIRMATION));
 
         deleter.deleteReleasedSets();
@@ -109,6 +114,7 @@ class FileDeleterTest {
 
     private FileDeleter createDeleter() {
         TestWorkers.Worker worker = workers.getWorker("c");
-        return new FileDeleter(worker.peers(), worker.directory(), worker.copier(), worker.pins(), Runnable::run, workers.getClock());
+        return new FileDeleter(
+                worker.peers(), worker.directory(), worker.copier(), worker.pins(), Runnable::run, workers.getClock());
     }
 }

@@ -1,18 +1,20 @@
 package io.nyala.storage.maintenance;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import io.nyala.metadata.Change;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.nyala.storage.TestWorkers;
-import io.nyala.metadata.WorkerLifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.storage.TestWorkers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Worker a leads the moves of the replica set a, b, c. */
 class ReplicaSetMoverTest {
     private final TestWorkers workers;
@@ -87,13 +89,15 @@ class ReplicaSetMoverTest {
         long fileId = workers.addFile("a", "b", "c");
         Path replica = workers.getWorker("a").directory().getPath(fileId);
         Path source = Files.createLink(importDirectory.resolve("source"), replica);
-        List.of("c", "d").forEach(name -> workers.commit(new Change.SetWorkerLifecycle(name, WorkerLifecycle.DRAINING)));
+        List.of("c", "d")
+                .forEach(name -> workers.commit(new Change.SetWorkerLifecycle(name, WorkerLifecycle.DRAINING)));
 
         createMover(Duration.ofMinutes(5)).moveReplicaSets();
         Files.writeString(source, "a later export");
 
         assertThat(getMembers()).containsExactly("a", "b");
-        assertThat(replica).hasSameBinaryContentAs(workers.getWorker("b").directory().getPath(fileId));
+        assertThat(replica)
+                .hasSameBinaryContentAs(workers.getWorker("b").directory().getPath(fileId));
     }
 
     private List<String> getMembers() {

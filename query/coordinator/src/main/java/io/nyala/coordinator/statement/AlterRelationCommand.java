@@ -20,6 +20,7 @@ import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
+import io.nyala.storage.ImportOptions;
 import java.util.List;
 
 /** ALTER TABLE and ALTER VIEW. Each action sees the effect of the earlier ones. */
@@ -86,7 +87,8 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
                 context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
             case AlterAction.DropPartition drop ->
                 PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
-            case AlterAction.ImportFiles files -> importFiles(context, CatalogView.toTable(relation), files.path());
+            case AlterAction.ImportFiles files ->
+                importFiles(context, CatalogView.toTable(relation), new ImportOptions(files.path(), files.isMove()));
         }
     }
 
@@ -106,7 +108,7 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
         }
     }
 
-    private static void importFiles(StatementContext context, TableMetadata table, String path) {
+    private static void importFiles(StatementContext context, TableMetadata table, ImportOptions options) {
         // The import directory is shared by all tables, so owning one table must not give access to it.
         context.getScope().catalog().checkSuperuser("import files");
         Services services = context.getSession().getServices();
@@ -114,7 +116,7 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
         context.getTransaction().addWrite(writeId);
         EvaluationContext evaluation = context.getScope().evaluationContext();
         Change.AddFiles files = context.awaitResult(services.fileStore()
-                .importFiles(table, path, writeId, (type, text) -> TextFormat.parseValue(type, text, evaluation)));
+                .importFiles(table, options, writeId, (type, text) -> TextFormat.parseValue(type, text, evaluation)));
         context.getTransaction().labelWrite(table);
         context.addChange(files);
         long rowCount = files.files().stream().mapToLong(NewFile::rowCount).sum();

@@ -27,5 +27,6 @@ public sealed interface AlterAction {
     /** Drops every partition that satisfies all filters. */
     record DropPartition(List<PartitionFilter> filters, boolean ifExists) implements AlterAction {}
 
-    record ImportFiles(String path) implements AlterAction {}
+    /** @param isMove whether the import takes the sources away */
+    record ImportFiles(String path, boolean isMove) implements AlterAction {}
 }

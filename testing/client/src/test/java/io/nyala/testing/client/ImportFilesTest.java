@@ -2,15 +2,19 @@ package io.nyala.testing.client;
 
 import static io.nyala.testing.client.ParquetFixtures.createRow;
 import static io.nyala.testing.client.ParquetFixtures.writeFile;
+import static io.nyala.testing.harness.Await.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nyala.vector.DataType;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,7 +51,8 @@ class ImportFilesTest extends ClientTestBase {
 
         execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t'");
 
-        assertThat(Files.getAttribute(shared, "unix:nlink")).isEqualTo(2);
+        assertThat(List.of(countLinks(shared), countLinks(getPath(1, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"))))
+                .containsExactlyInAnyOrder(1, 2);
         Files.delete(shared);
         assertThat(query("SELECT * FROM readings ORDER BY id"))
                 .containsExactly(
@@ -57,6 +62,40 @@ class ImportFilesTest extends ClientTestBase {
                         "4|null|2026-01-03|x");
         assertThat(query("SELECT replica_count FROM system.files WHERE schema_name = '" + schemaName + "'"))
                 .containsExactly("3", "3", "3");
+    }
+
+    @Test
+    void rowsSurviveAnOverwriteOfTheSourceOnEveryWorker() throws Exception {
+        List<Path> sources = writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 1);
+        execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t'");
+        for (Path source : sources) {
+            Files.writeString(source, "a later export");
+        }
+        assertThat(query("SELECT id, note FROM readings")).containsExactly("1|a");
+    }
+
+    @Test
+    void moveTakesTheSourcesBeforeTheCommitAndReturnsThemAfterARollback() throws Exception {
+        String move = "ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t' MOVE";
+        List<Path> sources = writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 1);
+        execute("BEGIN; " + move);
+        assertThat(sources).noneMatch(Files::exists);
+        execute("ROLLBACK");
+
+        execute(move);
+        assertThat(sources).noneMatch(Files::exists);
+        writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 2);
+        execute(move);
+
+        assertThat(query("SELECT id FROM readings ORDER BY id")).containsExactly("1", "2");
+        for (String name : cluster.getWorkerNames()) {
+            waitUntil("the moved sources are deleted", () -> {
+                try (Stream<Path> staged =
+                        Files.list(cluster.getImportDirectory(name).resolve(".moving-" + name))) {
+                    return staged.findAny().isEmpty();
+                }
+            });
+        }
     }
 
     @Test
@@ -122,6 +161,18 @@ class ImportFilesTest extends ClientTestBase {
     private AbstractThrowableAssert<?, ? extends Throwable> assertImportFails(String path, String expectedSqlState) {
         return assertFails(
                 "ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/" + path + "'", expectedSqlState);
+    }
+
+    private List<Path> writeOnEveryWorker(String path, long id) throws Exception {
+        List<Path> paths = new ArrayList<>();
+        for (int index = 0; index < cluster.getWorkerNames().size(); index++) {
+            paths.add(writeFile(getPath(index, path), "id,note", ID_AND_NOTE, createRow(id, "a")));
+        }
+        return paths;
+    }
+
+    private static Object countLinks(Path path) throws IOException {
+        return Files.getAttribute(path, "unix:nlink");
     }
 
     private Path getPath(int workerIndex, String path) {
