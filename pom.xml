@@ -31,6 +31,7 @@
     <module>query/analyzer</module>
     <module>query/optimizer</module>
     <module>query/execution</module>
+    <module>query/worker</module>
     <module>query/coordinator</module>
     <module>server/pgwire</module>
     <module>server/daemon</module>

@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>io.nyala</groupId>
-      <artifactId>nyala-execution</artifactId>
+      <artifactId>nyala-worker</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

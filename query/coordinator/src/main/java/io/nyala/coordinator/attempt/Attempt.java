@@ -1,32 +1,32 @@
 package io.nyala.coordinator.attempt;
 
+import io.netty.buffer.ByteBuf;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.AttemptProfile.NodeProfile;
-import io.nyala.coordinator.exchange.MessageTypes;
-import io.nyala.coordinator.proto.AttemptReference;
-import io.nyala.coordinator.proto.Failure;
-import io.nyala.coordinator.proto.NodeReport;
-import io.nyala.coordinator.proto.NodeStatistics;
 import io.nyala.coordinator.schedule.Participant;
 import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.coordinator.spool.ResultSpool;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.Connection;
-import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
+import io.nyala.worker.Failures;
+import io.nyala.worker.exchange.MessageTypes;
+import io.nyala.worker.proto.AttemptReference;
+import io.nyala.worker.proto.Failure;
+import io.nyala.worker.proto.NodeReport;
+import io.nyala.worker.proto.NodeStatistics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's side of one whole attempt. It succeeds when the root fragment ends, since a stream ends only if its
- * sender succeeded. Until then it watches every node that has not completed.
+ * sender succeeded. Until then it watches every node that has not completed. Confined to the query's event queue, except
+ * for the methods that post an event.
  */
 final class Attempt {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
@@ -52,30 +52,40 @@ final class Attempt {
         }
     }
 
-    final long attemptId = ThreadLocalRandom.current().nextLong();
-    final long writeId;
-    final ResultSpool spool;
-    private final QueryRunner runner;
+    private final long attemptId;
+    private final long writeId;
+    private final ResultSpool spool;
+    private final AttemptRuntime runtime;
+    private final QueryEnvironment environment;
+    private final QueryRequest request;
     private final Schedule schedule;
     private final List<Node> nodes;
     private final LatenessDetector lateness;
-
+    private final long startNanos;
+    private Registration reportRoute = () -> {};
     /** Slows the clock of lateness. In a busy cluster a second attempt would meet other late nodes, and add to the load. */
     private final double tailFactor;
 
-    private final CompletableFuture<Outcome> outcomeFuture = new CompletableFuture<>();
-    private final long startNanos = System.nanoTime();
+    private @Nullable Outcome outcome;
     private long dispatchNanos;
     private long executionNanos;
     private long pausedNanos;
-    private boolean isClosed;
 
-    Attempt(QueryRunner runner, Schedule schedule, long writeId, ResultSpool spool) {
-        this.runner = runner;
+    Attempt(
+            AttemptRuntime runtime,
+            QueryEnvironment environment,
+            QueryRequest request,
+            Schedule schedule,
+            long writeId) {
+        this.attemptId = environment.random().nextLong();
+        this.runtime = runtime;
+        this.environment = environment;
+        this.request = request;
         this.schedule = schedule;
         this.writeId = writeId;
-        this.spool = spool;
-        this.tailFactor = runner.tailFactor;
+        this.spool = environment.spoolFactory().get();
+        this.startNanos = runtime.getNanos();
+        this.tailFactor = runtime.getTailFactor();
         this.nodes = schedule.participants().stream()
                 .map(participant -> new Node(participant.getWorker()))
                 .toList();
@@ -84,148 +94,163 @@ final class Attempt {
                 .toArray());
     }
 
-    CompletableFuture<Outcome> getOutcomeFuture() {
-        return outcomeFuture;
+    /** Returns null while the attempt is running. */
+    @Nullable
+    Outcome getOutcome() {
+        return outcome;
     }
 
     WorkerInfo getWorker(int nodeIndex) {
         return nodes.get(nodeIndex).worker;
     }
 
+    long getWriteId() {
+        return writeId;
+    }
+
+    ResultSpool getSpool() {
+        return spool;
+    }
+
     /** Sends every start message without waiting for any reply, and then starts the local fragments. */
-    void dispatchFragments(QueryRequest request, String queryId) {
-        StartEncoder encoder = new StartEncoder(attemptId, writeId, request, schedule);
-        for (int nodeIndex = 1; nodeIndex < nodes.size() && !outcomeFuture.isDone(); nodeIndex++) {
-            sendStart(nodeIndex, encoder, queryId);
+    void dispatchFragments() {
+        reportRoute = runtime.registerAttempt(attemptId, this);
+        StartEncoder encoder = new StartEncoder(attemptId, writeId, environment.queryId(), request, schedule);
+        for (int nodeIndex = 1; nodeIndex < nodes.size() && outcome == null; nodeIndex++) {
+            sendStart(nodes.get(nodeIndex), encoder.encodeStart(nodeIndex));
         }
-        dispatchNanos = System.nanoTime() - startNanos;
-        if (!outcomeFuture.isDone()) {
+        dispatchNanos = getElapsedNanos();
+        if (outcome == null) {
             nodes.getFirst().sentNanos = dispatchNanos;
-            runner.host.startLocally(encoder.createLocalAssignment(), spool, this::receiveReport);
+            runtime.getHost().startLocally(encoder.createLocalAssignment(), spool, runtime::receiveReport);
         }
     }
 
-    void receiveReport(NodeReport report) {
-        Node node = nodes.get(report.getNodeIndex());
-        synchronized (this) {
-            long elapsedNanos = System.nanoTime() - startNanos;
-            if (report.hasStatistics()) {
-                long arrivalNanos = elapsedNanos - report.getStatistics().getElapsedNanos();
-                node.profile = new NodeProfile(node.worker.name(), arrivalNanos, report.getStatistics());
-                runner.latencies.recordLatency(node.worker.name(), arrivalNanos - node.sentNanos - pausedNanos);
-                lateness.recordFinish(report.getNodeIndex(), getLatenessNanos());
-            }
-            if (report.getIsComplete()) {
-                node.isComplete = true;
-                node.registrations.forEach(Registration::close);
-            }
-        }
-        report.getFramesList().forEach(frame -> runner.host.exchange.receiveFrame(frame, null));
-        if (report.hasFailure()) {
-            outcomeFuture.complete(new Outcome(report.getFailure(), node.worker));
-        } else if (report.getNodeIndex() == 0 && report.hasStatistics()) {
-            executionNanos = System.nanoTime() - startNanos;
-            outcomeFuture.complete(new Outcome(null, node.worker));
-        }
+    /** Thread-safe. */
+    void postReport(NodeReport report) {
+        long elapsedNanos = getElapsedNanos();
+        environment
+                .events()
+                .postEvent(
+                        () -> handleReport(report, elapsedNanos),
+                        report.hasFailure()
+                                || report.getNodeIndex() == 0
+                                || request.options().isProfiled());
     }
 
-    /** Fails the attempt if view marks a node that it still needs as dead. */
-    void checkMembership(MembershipView view) {
+    /** Fails the attempt if view marks a node that it still needs as dead. Thread-safe. */
+    void postView(MembershipView view) {
         for (Node node : nodes.subList(1, nodes.size())) {
             if (view.isDead(node.worker.name(), node.worker.incarnation())) {
-                failNode(node, new NyalaException(SqlState.CONNECTION_FAILURE, "it is marked dead"));
+                environment.events().postEvent(() -> failNode(node, createDeathError()), true);
             }
         }
     }
 
     /** Excludes a pause of this process from the time by which nodes are judged. */
-    synchronized void recordPause(long nanos) {
+    void recordPause(long nanos) {
         pausedNanos += nanos;
     }
 
     /** Probes the nodes that are due, and returns those that are late. */
-    synchronized LatenessDetector.Verdict checkLateness() {
-        for (int nodeIndex : lateness.takeDueProbes(getLatenessNanos())) {
+    LatenessDetector.LateNodes checkLateness() {
+        for (int nodeIndex : lateness.takeDueProbes(getLatenessNanos(getElapsedNanos()))) {
             Objects.requireNonNull(nodes.get(nodeIndex).connection)
                     .request(MessageTypes.PROBE, createReference(), NodeStatistics.parser(), PROBE_TIMEOUT)
-                    .thenAccept(statistics -> recordProgress(nodeIndex, statistics));
+                    .thenAccept(statistics ->
+                            environment.events().postEvent(() -> recordProgress(nodeIndex, statistics), false));
         }
-        return lateness.findLateNodes(getLatenessNanos());
+        return lateness.findLateNodes(getLatenessNanos(getElapsedNanos()));
     }
 
-    synchronized boolean hasAllStatistics() {
+    boolean hasAllStatistics() {
         return nodes.stream().allMatch(node -> node.profile != null);
     }
 
-    synchronized AttemptProfile getProfile() {
-        return new AttemptProfile(
-                nodes.size(),
-                dispatchNanos,
-                executionNanos,
-                nodes.stream()
-                        .map(node -> node.profile)
-                        .filter(Objects::nonNull)
-                        .toList());
+    AttemptProfile getProfile() {
+        List<NodeProfile> profiles = new ArrayList<>(nodes.size());
+        for (Node node : nodes) {
+            if (node.profile != null) {
+                profiles.add(node.profile);
+            }
+        }
+        return new AttemptProfile(nodes.size(), dispatchNanos, executionNanos, profiles);
     }
 
     /** Cancels whatever still runs, without waiting. The spool stays open. */
     void releaseNodes() {
-        synchronized (this) {
-            if (isClosed) {
-                return;
+        reportRoute.close();
+        for (Node node : nodes) {
+            if (!node.isComplete && node.connection != null) {
+                node.connection.send(MessageTypes.CANCEL, createReference());
             }
-            isClosed = true;
-            for (Node node : nodes) {
-                node.registrations.forEach(Registration::close);
-                if (!node.isComplete && node.connection != null) {
-                    node.connection.send(MessageTypes.CANCEL, createReference());
-                }
-            }
+            completeNode(node);
         }
-        runner.host.cancelAttempt(attemptId);
+        runtime.getHost().cancelAttempt(attemptId);
     }
 
-    private void sendStart(int nodeIndex, StartEncoder encoder, String queryId) {
-        Node node = nodes.get(nodeIndex);
-        var payload = encoder.encodeStart(nodeIndex);
-        long decisionNanos = System.nanoTime();
-        // The view is read again after encoding, at the moment of sending.
-        if (runner.membership.getView().isDead(node.worker.name(), node.worker.incarnation())) {
-            payload.release();
-            failNode(node, new NyalaException(SqlState.CONNECTION_FAILURE, "it is marked dead"));
+    private void sendStart(Node node, ByteBuf payload) {
+        node.sentNanos = getElapsedNanos();
+        Connection connection = runtime.sendStart(node.worker, payload, environment.queryId());
+        if (connection == null) {
+            failNode(node, createDeathError());
             return;
         }
-        Connection connection = node.worker.getConnection(runner.transport, Lane.CONTROL);
-        synchronized (this) {
-            node.connection = connection;
-            node.sentNanos = System.nanoTime() - startNanos;
-            node.registrations.add(connection.watch());
-            node.registrations.add(connection.addCloseListener(cause -> failNode(node, cause)));
+        node.connection = connection;
+        node.registrations.add(connection.watch());
+        node.registrations.add(connection.addCloseListener(
+                cause -> environment.events().postEvent(() -> failNode(node, cause), true)));
+    }
+
+    private void handleReport(NodeReport report, long elapsedNanos) {
+        Node node = nodes.get(report.getNodeIndex());
+        if (report.hasStatistics()) {
+            long arrivalNanos = elapsedNanos - report.getStatistics().getElapsedNanos();
+            node.profile = new NodeProfile(node.worker.name(), arrivalNanos, report.getStatistics());
+            runtime.getLatencies().recordLatency(node.worker.name(), arrivalNanos - node.sentNanos - pausedNanos);
+            lateness.recordFinish(report.getNodeIndex(), getLatenessNanos(elapsedNanos));
         }
-        connection.send(MessageTypes.START, payload);
-        runner.dispatchLog.recordStart(queryId, node.worker, decisionNanos);
+        if (report.getIsComplete()) {
+            completeNode(node);
+        }
+        if (outcome == null && report.hasFailure()) {
+            outcome = new Outcome(report.getFailure(), node.worker);
+        } else if (outcome == null && report.getNodeIndex() == 0 && report.hasStatistics()) {
+            executionNanos = elapsedNanos;
+            outcome = new Outcome(null, node.worker);
+        }
+    }
+
+    private static void completeNode(Node node) {
+        node.isComplete = true;
+        node.registrations.forEach(Registration::close);
+        node.registrations.clear();
     }
 
     private void failNode(Node node, NyalaException cause) {
-        synchronized (this) {
-            if (node.isComplete) {
-                return;
-            }
+        if (outcome == null && !node.isComplete) {
+            outcome = new Outcome(Failures.createFailure(Failure.Kind.NODE, node.worker.name(), cause), node.worker);
         }
-        outcomeFuture.complete(
-                new Outcome(Failures.createFailure(Failure.Kind.NODE, node.worker.name(), cause), node.worker));
     }
 
-    private synchronized void recordProgress(int nodeIndex, NodeStatistics statistics) {
-        lateness.recordProgress(nodeIndex, getLatenessNanos(), statistics.getAreScansFinished(), (long)
+    private void recordProgress(int nodeIndex, NodeStatistics statistics) {
+        lateness.recordProgress(nodeIndex, getLatenessNanos(getElapsedNanos()), statistics.getAreScansFinished(), (long)
                 ((double) statistics.getQueuedNanos() / tailFactor));
     }
 
-    private long getLatenessNanos() {
-        return (long) ((double) (System.nanoTime() - startNanos - pausedNanos) / tailFactor);
+    private long getElapsedNanos() {
+        return runtime.getNanos() - startNanos;
+    }
+
+    private long getLatenessNanos(long elapsedNanos) {
+        return (long) ((double) (elapsedNanos - pausedNanos) / tailFactor);
     }
 
     private AttemptReference createReference() {
         return AttemptReference.newBuilder().setAttemptId(attemptId).build();
+    }
+
+    private static NyalaException createDeathError() {
+        return new NyalaException(SqlState.CONNECTION_FAILURE, "it is marked dead");
     }
 }

@@ -1,12 +1,12 @@
 package io.nyala.coordinator.attempt;
 
-import io.nyala.coordinator.proto.FragmentProfile;
-import io.nyala.coordinator.proto.NodeStatistics;
-import io.nyala.coordinator.proto.OperatorProfile;
 import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanPrinter;
+import io.nyala.worker.proto.FragmentProfile;
+import io.nyala.worker.proto.NodeStatistics;
+import io.nyala.worker.proto.OperatorProfile;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

@@ -22,7 +22,7 @@ final class LatenessDetector {
     private static final int MAX_LATE_SHARE_DIVISOR = 20;
 
     /** @param isConfirmed whether enough peers finished for the fault to be the nodes' and not the coordinator's */
-    record Verdict(List<Integer> lateNodeIndexes, boolean isConfirmed) {}
+    record LateNodes(List<Integer> nodeIndexes, boolean isConfirmed) {}
 
     private static final class Node {
         double workNanos;
@@ -80,7 +80,7 @@ final class LatenessDetector {
     }
 
     /** Names no node if many are late, which is overload and not a slow node. */
-    Verdict findLateNodes(long nowNanos) {
+    LateNodes findLateNodes(long nowNanos) {
         List<Node> scanners =
                 nodes.stream().skip(1).filter(node -> node.workNanos > 0).toList();
         List<Node> finishedPeers =
@@ -113,11 +113,12 @@ final class LatenessDetector {
                 }
             }
         }
-        // A silent node also stalls the nodes that exchange rows with it, so it alone takes the blame.
+        // A silent node also stalls the nodes that exchange rows with it, so only silent nodes are named if there are
+        // any.
         List<Integer> lateIndexes = silentIndexes.isEmpty() ? slowIndexes : silentIndexes;
         boolean isConfirmed =
                 hasPeers || nodes.size() - 1 - silentIndexes.size() > Math.max(MIN_PEER_COUNT, silentIndexes.size());
-        return new Verdict(lateIndexes.size() <= maxLateCount ? lateIndexes : List.of(), isConfirmed);
+        return new LateNodes(lateIndexes.size() <= maxLateCount ? lateIndexes : List.of(), isConfirmed);
     }
 
     private static double getMedian(List<Node> sample, ToDoubleFunction<Node> property) {

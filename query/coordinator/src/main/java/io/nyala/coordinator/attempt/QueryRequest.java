@@ -3,6 +3,9 @@ package io.nyala.coordinator.attempt;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.optimizer.PlannedQuery;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,4 +18,13 @@ public record QueryRequest(
         MetadataSnapshot snapshot,
         EvaluationContext context,
         RunOptions options,
-        LongSupplier writeOpener) {}
+        LongSupplier writeOpener) {
+    boolean isWrite() {
+        for (Fragment fragment : query.plan().fragments()) {
+            if (PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -2,177 +2,187 @@ package io.nyala.coordinator.attempt;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.admission.AdmissionController;
-import io.nyala.coordinator.admission.CongestionMonitor;
 import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.attempt.Attempt.Outcome;
-import io.nyala.coordinator.history.TrackedQuery;
-import io.nyala.coordinator.proto.Failure;
 import io.nyala.coordinator.schedule.Exclusions;
-import io.nyala.coordinator.schedule.FragmentScheduler;
-import io.nyala.coordinator.schedule.Participant;
 import io.nyala.coordinator.schedule.Schedule;
-import io.nyala.coordinator.schedule.SchedulingInput;
+import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanTraversal;
 import io.nyala.rpc.NodeIdentity;
+import io.nyala.worker.Failures;
+import io.nyala.worker.proto.Failure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs whole attempts of one query until one succeeds. A failed attempt is replaced by one that avoids the fault; a
- * late one is joined by one without the late nodes, and the first to finish wins. Confined to the session's thread.
+ * The state machine that runs whole attempts of one query until one succeeds. A failed attempt is replaced by one that
+ * avoids the fault; a late one is joined by one without the late nodes, and the first to finish wins. It has no thread:
+ * its owner runs the events of the environment's queue, and calls pollResult after them and at least every getTickNanos.
  */
-final class QuerySupervisor {
-    private static final Logger LOGGER = LoggerFactory.getLogger(QuerySupervisor.class);
+public final class QuerySupervisor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(QuerySupervisor.class);
     private static final long TICK_NANOS = 40_000_000;
+    /** Workers that fail together, such as a rack, are not found at the same moment, and each would cost an attempt. */
     private static final long REPEATED_FAILURE_DELAY_NANOS = 1_000_000_000;
+
     private static final long REPEATED_SILENCE_NANOS = 10_000_000_000L;
     private static final long PROFILE_WAIT_NANOS = 500_000_000;
 
-    private final QueryRunner runner;
+    private record PendingRetry(long dueNanos, NyalaException cause) {}
+
+    private final AttemptRuntime runtime;
+    private final QueryEnvironment environment;
     private final QueryRequest request;
-    private final TrackedQuery query;
     private final boolean isWrite;
-    private final Thread thread = Thread.currentThread();
     private final Exclusions exclusions = new Exclusions();
     private final List<Attempt> attempts = new ArrayList<>(2);
     private final Set<String> lateWorkerNames = new HashSet<>();
+    private @Nullable PendingRetry pendingRetry;
+    private @Nullable Attempt winner;
+    private long profileDeadlineNanos;
     private int attemptCount;
-    private long lastSilenceNanos = System.nanoTime() - REPEATED_SILENCE_NANOS;
+    private int nodeCount;
+    private long lastSilenceNanos;
+    private long lastPollNanos;
 
-    QuerySupervisor(QueryRunner runner, QueryRequest request, TrackedQuery query) {
-        this.runner = runner;
+    public QuerySupervisor(AttemptRuntime runtime, QueryEnvironment environment, QueryRequest request) {
+        this.runtime = runtime;
+        this.environment = environment;
         this.request = request;
-        this.query = query;
-        this.isWrite = request.query().plan().fragments().stream()
-                .anyMatch(
-                        fragment -> PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance));
+        this.isWrite = request.isWrite();
+        this.lastSilenceNanos = runtime.getNanos() - REPEATED_SILENCE_NANOS;
     }
 
-    QueryResult runQuery() {
-        query.getCancellationFuture().thenRun(this::wakeUp);
-        CompletableFuture<Void> slot = runner.admission.requestSlot();
-        try {
-            Schedule schedule = awaitAdmission(slot);
-            runner.hedgeBudget.recordQuery();
-            startAttempt(schedule);
-            return superviseAttempts();
-        } finally {
-            List.copyOf(attempts).forEach(this::discardAttempt);
-            runner.admission.releaseSlot(slot);
+    /** Returns a placement that avoids the faults seen so far, or throws CANNOT_CONNECT_NOW if there is none. */
+    public Schedule createSchedule() {
+        return runtime.createSchedule(request, exclusions, environment.random());
+    }
+
+    /** Starts the first attempt. */
+    public void startQuery(Schedule schedule) {
+        runtime.getHedgeBudget().recordQuery();
+        startAttempt(schedule);
+    }
+
+    /** Acts on the events and the time so far. Returns null while the query runs, and throws its error if it failed. */
+    public @Nullable QueryResult pollResult() {
+        long nowNanos = runtime.getNanos();
+        long pausedNanos = nowNanos - lastPollNanos - 2 * TICK_NANOS;
+        if (pausedNanos > 0) {
+            attempts.forEach(attempt -> attempt.recordPause(pausedNanos));
         }
-    }
-
-    /** Returns the schedule of the first attempt. */
-    private Schedule awaitAdmission(CompletableFuture<Void> slot) {
-        slot.thenRun(this::wakeUp);
-        waitInQueue(slot::isDone);
-        Schedule schedule = createSchedule();
-        if (!isWrite && runner.congestion.isShedding()) {
-            CongestionMonitor.checkWorkers(
-                    schedule.participants().stream().map(Participant::getWorker).toList());
+        lastPollNanos = nowNanos;
+        if (pendingRetry != null && nowNanos - pendingRetry.dueNanos() >= 0) {
+            NyalaException cause = pendingRetry.cause();
+            pendingRetry = null;
+            startRetry(cause);
         }
-        return schedule;
+        handleOutcomes();
+        if (winner != null) {
+            boolean awaitsProfile =
+                    request.options().isProfiled() && !winner.hasAllStatistics() && nowNanos - profileDeadlineNanos < 0;
+            return awaitsProfile ? null : takeResult(winner);
+        }
+        if (!attempts.isEmpty()) {
+            hedgeIfLate(attempts.getLast());
+        }
+        return null;
     }
 
-    private void waitInQueue(BooleanSupplier isAdmitted) {
-        long startNanos = System.nanoTime();
-        while (!isAdmitted.getAsBoolean()) {
-            if (System.nanoTime() - startNanos > AdmissionController.MAX_QUEUE_TIME.toNanos()) {
-                throw AdmissionController.createOverloadError(
-                        "the query was queued for %d s".formatted(AdmissionController.MAX_QUEUE_TIME.toSeconds()));
+    /** Returns the longest delay until the next call of pollResult. */
+    public long getTickNanos() {
+        return TICK_NANOS;
+    }
+
+    public int getAttemptCount() {
+        return attemptCount;
+    }
+
+    /** Returns the number of nodes in the latest attempt. */
+    public int getNodeCount() {
+        return nodeCount;
+    }
+
+    /** Cancels every attempt whose result has not been taken. */
+    @Override
+    public void close() {
+        List.copyOf(attempts).forEach(this::discardAttempt);
+    }
+
+    private void handleOutcomes() {
+        int index = 0;
+        while (winner == null && index < attempts.size()) {
+            Attempt attempt = attempts.get(index++);
+            Outcome outcome = attempt.getOutcome();
+            if (outcome != null && outcome.failure() == null) {
+                winner = attempt;
+                profileDeadlineNanos = runtime.getNanos() + PROFILE_WAIT_NANOS;
+            } else if (outcome != null) {
+                discardAttempt(attempt);
+                handleFailure(Objects.requireNonNull(outcome.failure()), outcome.reporter());
+                index = 0;
             }
-            awaitEvent();
-            runner.admission.admitWaiters();
-        }
-        query.updateInfo(info -> info.setQueuedNanos(info.getQueuedNanos() + System.nanoTime() - startNanos));
-    }
-
-    private QueryResult superviseAttempts() {
-        while (true) {
-            Attempt ended = attempts.stream()
-                    .filter(attempt -> attempt.getOutcomeFuture().isDone())
-                    .findFirst()
-                    .orElse(null);
-            if (ended == null) {
-                awaitEvent();
-                hedgeIfLate();
-                continue;
-            }
-            Outcome outcome = ended.getOutcomeFuture().join();
-            if (outcome.failure() == null) {
-                return createResult(ended);
-            }
-            discardAttempt(ended);
-            handleFailure(outcome.failure(), outcome.reporter());
         }
     }
 
+    /** No failure ends the query while another attempt runs: a lack of memory, for one, may concern only this attempt. */
     private void handleFailure(Failure failure, WorkerInfo reporter) {
         NyalaException error = Failures.createException(failure);
-        if (failure.getKind() == Failure.Kind.STATEMENT) {
-            if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
-                LOGGER.error(
-                        "Query {} failed on {}, whose log has the stack trace: {}",
-                        query.getQueryId(),
-                        failure.getWorkerName(),
-                        error.getMessage());
-            }
-            throw error;
+        if (failure.getKind() != Failure.Kind.STATEMENT) {
+            LOG.info("An attempt of query {} failed: {}", environment.queryId(), error.getMessage());
+            excludeFault(failure, reporter);
+        } else if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+            LOG.error(
+                    "Query {} failed on {}, whose log has the stack trace: {}",
+                    environment.queryId(),
+                    failure.getWorkerName(),
+                    error.getMessage());
         }
-        LOGGER.info("An attempt of query {} failed: {}", query.getQueryId(), error.getMessage());
-        excludeFault(failure, reporter);
         if (!attempts.isEmpty()) {
             return;
         }
-        if (attemptCount >= request.options().maxAttemptCount() || isCutOff(failure)) {
+        if (failure.getKind() == Failure.Kind.STATEMENT
+                || attemptCount >= request.options().maxAttemptCount()
+                || isPartitioned(failure)) {
             throw error;
         }
         if (failure.getAfterSilence()) {
-            lastSilenceNanos = System.nanoTime();
+            lastSilenceNanos = runtime.getNanos();
         }
         if (failure.getKind() != Failure.Kind.REPLICA && attemptCount > 1) {
-            awaitMembershipChanges();
+            pendingRetry = new PendingRetry(runtime.getNanos() + REPEATED_FAILURE_DELAY_NANOS, error);
+        } else {
+            startRetry(error);
         }
+    }
+
+    private void startRetry(NyalaException cause) {
         try {
             startAttempt(createSchedule());
         } catch (NyalaException retryError) {
             throw new NyalaException(
-                    error.getSqlState(), error.getMessage() + "; cannot retry: " + retryError.getMessage(), retryError);
+                    cause.getSqlState(), cause.getMessage() + "; cannot retry: " + retryError.getMessage(), retryError);
         }
     }
 
     /**
-     * Whether this worker heard from no target of its copies, or the retry after one silent link has met another. A further
-     * attempt would probably meet a third, after the 15 s within which the client must have an error.
+     * Whether failure suggests that the coordinator itself is cut off: its own write reached no replica target, or it is
+     * the second silent connection within REPEATED_SILENCE_NANOS. A third silence would exceed the 15 s of promise P4.
      */
-    private boolean isCutOff(Failure failure) {
+    private boolean isPartitioned(Failure failure) {
         return failure.getAfterSilence()
                 && ((failure.getKind() == Failure.Kind.NODE
-                                && failure.getWorkerName().equals(runner.host.getLocalName()))
-                        || System.nanoTime() - lastSilenceNanos < REPEATED_SILENCE_NANOS);
-    }
-
-    /** Workers that fail together, such as a rack, are not found at the same moment, and each would cost an attempt. */
-    private void awaitMembershipChanges() {
-        long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < REPEATED_FAILURE_DELAY_NANOS) {
-            awaitEvent();
-        }
+                                && failure.getWorkerName().equals(getLocalName()))
+                        || runtime.getNanos() - lastSilenceNanos < REPEATED_SILENCE_NANOS);
     }
 
     private void excludeFault(Failure failure, WorkerInfo reporter) {
-        String localName = runner.host.getLocalName();
         if (failure.getKind() == Failure.Kind.REPLICA) {
             exclusions.excludeReplica(failure.getWorkerName(), failure.getFileId());
             // A worker that has lost one file has often lost more.
@@ -183,48 +193,47 @@ final class QuerySupervisor {
         exclusions.avoidWorker(failure.getWorkerName());
         exclusions.avoidWorker(reporter.name());
         boolean isReceiverAtFault = failure.getKind() == Failure.Kind.LINK
-                && !failure.getWorkerName().equals(localName);
+                && !failure.getWorkerName().equals(getLocalName());
         WorkerInfo faulty =
-                isReceiverAtFault ? runner.membership.getView().findWorker(failure.getWorkerName()) : reporter;
-        if (faulty != null && !faulty.name().equals(localName)) {
+                isReceiverAtFault ? runtime.getMembership().getView().findWorker(failure.getWorkerName()) : reporter;
+        if (faulty != null && !faulty.name().equals(getLocalName())) {
             exclusions.excludeNode(new NodeIdentity(faulty.name(), faulty.incarnation()));
         }
     }
 
-    private void hedgeIfLate() {
-        Attempt attempt = attempts.getLast();
-        if (isWrite
-                || !request.options().isHedgingEnabled()
-                || !hasAttemptForHedge()
-                || attempt.getOutcomeFuture().isDone()) {
+    private void hedgeIfLate(Attempt attempt) {
+        if (isWrite || !request.options().isHedgingEnabled() || !hasAttemptForHedge()) {
             return;
         }
-        LatenessDetector.Verdict verdict = attempt.checkLateness();
-        List<String> names = verdict.lateNodeIndexes().stream()
+        LatenessDetector.LateNodes lateNodes = attempt.checkLateness();
+        if (lateNodes.nodeIndexes().isEmpty()) {
+            return;
+        }
+        List<String> names = lateNodes.nodeIndexes().stream()
                 .map(nodeIndex -> attempt.getWorker(nodeIndex).name())
                 .toList();
-        if (names.isEmpty()
-                || LoadMeter.isClusterSaturated(runner.membership.getView())
-                || !lateWorkerNames.addAll(names)) {
+        MembershipService membership = runtime.getMembership();
+        if (LoadMeter.isClusterSaturated(membership.getView()) || !lateWorkerNames.addAll(names)) {
             return;
         }
         names.forEach(exclusions::avoidWorker);
-        if (verdict.isConfirmed()) {
+        if (lateNodes.isConfirmed()) {
             // Load hints already steer work from a busy worker. Idling it would overload the holders of its other
             // replicas.
             names.stream()
-                    .filter(name -> !LoadMeter.isWorkerBusy(runner.membership.getView(), name))
-                    .forEach(runner.membership::reportSlowNode);
+                    .filter(name -> !LoadMeter.isWorkerBusy(membership.getView(), name))
+                    .forEach(membership::reportSlowNode);
         }
         Schedule schedule;
         try {
             schedule = createSchedule();
         } catch (NyalaException e) {
-            LOGGER.debug("Query {} cannot be hedged", query.getQueryId(), e);
+            LOG.debug("Query {} cannot be hedged", environment.queryId(), e);
             return;
         }
-        if (names.stream().noneMatch(schedule::dependsOnWorker) && runner.hedgeBudget.acquireToken()) {
-            LOGGER.info("Query {} starts another attempt without the late workers {}", query.getQueryId(), names);
+        if (names.stream().noneMatch(schedule::dependsOnWorker)
+                && runtime.getHedgeBudget().acquireToken()) {
+            LOG.info("Query {} starts another attempt without the late workers {}", environment.queryId(), names);
             startAttempt(schedule);
         }
     }
@@ -235,82 +244,33 @@ final class QuerySupervisor {
         return attemptCount < (maxAttemptCount > 2 ? maxAttemptCount - 1 : maxAttemptCount);
     }
 
-    private Schedule createSchedule() {
-        SchedulingInput input = new SchedulingInput(
-                runner.membership.getView(),
-                runner.membership.getLocalWorker(),
-                replicaSetId -> request.snapshot().getReplicaSet(replicaSetId).workerNames(),
-                exclusions,
-                runner.latencies,
-                runner.processorCount,
-                request.options().nodeOpeningMicros() * 1000L,
-                ThreadLocalRandom.current());
-        return FragmentScheduler.createSchedule(
-                request.query().plan(),
-                scanId -> request.query().scans().get(scanId).files(),
-                input);
-    }
-
     /** Each attempt of a write has its own write id, so the files of a failed one can never be committed. */
     private void startAttempt(Schedule schedule) {
-        Attempt attempt = new Attempt(
-                runner, schedule, isWrite ? request.writeOpener().getAsLong() : 0, runner.spools.createSpool());
+        long writeId = isWrite ? request.writeOpener().getAsLong() : 0;
+        Attempt attempt = new Attempt(runtime, environment, request, schedule, writeId);
         attempts.add(attempt);
         attemptCount++;
-        query.updateInfo(info -> info.setAttemptCount(attemptCount)
-                .setNodeCount(schedule.participants().size())
-                .setMetadataVersion(request.snapshot().getVersion()));
-        runner.addAttempt(attempt);
-        attempt.getOutcomeFuture().thenRun(this::wakeUp);
-        attempt.dispatchFragments(request, query.getQueryId());
+        nodeCount = schedule.participants().size();
+        attempt.dispatchFragments();
+        lastPollNanos = runtime.getNanos();
     }
 
-    private QueryResult createResult(Attempt winner) {
-        long startNanos = System.nanoTime();
-        while (request.options().isProfiled()
-                && !winner.hasAllStatistics()
-                && System.nanoTime() - startNanos < PROFILE_WAIT_NANOS) {
-            LockSupport.parkNanos(TICK_NANOS / 40);
-        }
-        attempts.remove(winner);
-        runner.removeAttempt(winner);
-        AttemptProfile profile = winner.getProfile();
-        query.updateInfo(info -> profile.copyTotals(info.setResultRowCount(winner.spool.getRowCount())));
-        return new QueryResult(winner.spool, winner.writeId, profile);
+    private QueryResult takeResult(Attempt attempt) {
+        attempts.remove(attempt);
+        attempt.releaseNodes();
+        return new QueryResult(attempt.getSpool(), attempt.getWriteId(), attempt.getProfile());
     }
 
     private void discardAttempt(Attempt attempt) {
         attempts.remove(attempt);
-        runner.removeAttempt(attempt);
-        attempt.spool.close();
-        if (attempt.writeId != 0) {
-            runner.metadata.abortWrite(attempt.writeId);
+        attempt.releaseNodes();
+        attempt.getSpool().close();
+        if (attempt.getWriteId() != 0) {
+            environment.writeAborter().accept(attempt.getWriteId());
         }
     }
 
-    /** Waits for a wake-up or one tick, and throws if the query is cancelled or has outlived its snapshot's files. */
-    private void awaitEvent() {
-        query.checkCancellation();
-        long startNanos = System.nanoTime();
-        LockSupport.parkNanos(TICK_NANOS);
-        long pausedNanos = System.nanoTime() - startNanos - 2 * TICK_NANOS;
-        if (pausedNanos > 0) {
-            attempts.forEach(attempt -> attempt.recordPause(pausedNanos));
-        }
-        if (thread.isInterrupted()) {
-            query.cancelQuery(new NyalaException(SqlState.QUERY_CANCELED, "canceling statement due to an interrupt"));
-        } else if (query.getElapsedNanos() > QueryRunner.MAX_QUERY_TIME.toNanos()) {
-            query.cancelQuery(new NyalaException(
-                    SqlState.QUERY_CANCELED,
-                    "canceling statement due to the limit of %d minutes"
-                            .formatted(QueryRunner.MAX_QUERY_TIME.toMinutes())));
-        }
-        query.checkCancellation();
-    }
-
-    private void wakeUp() {
-        if (Thread.currentThread() != thread) {
-            LockSupport.unpark(thread);
-        }
+    private String getLocalName() {
+        return runtime.getMembership().getLocalWorker().name();
     }
 }

@@ -2,14 +2,6 @@ package io.nyala.coordinator.attempt;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
-import io.nyala.coordinator.exchange.Endpoint;
-import io.nyala.coordinator.proto.EndpointSpec;
-import io.nyala.coordinator.proto.FileSpec;
-import io.nyala.coordinator.proto.FragmentSpec;
-import io.nyala.coordinator.proto.MappingSpec;
-import io.nyala.coordinator.proto.ScanSpec;
-import io.nyala.coordinator.proto.StartRequest;
 import io.nyala.coordinator.schedule.Participant;
 import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.coordinator.schedule.Schedule.ReplicatedFile;
@@ -22,6 +14,17 @@ import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.worker.FileListCodec;
+import io.nyala.worker.NodeAssignment;
+import io.nyala.worker.NodeAssignment.FragmentWork;
+import io.nyala.worker.StartDecoder;
+import io.nyala.worker.exchange.Endpoint;
+import io.nyala.worker.proto.EndpointSpec;
+import io.nyala.worker.proto.FileSpec;
+import io.nyala.worker.proto.FragmentSpec;
+import io.nyala.worker.proto.MappingSpec;
+import io.nyala.worker.proto.ScanSpec;
+import io.nyala.worker.proto.StartRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class StartEncoder {
     private final long attemptId;
     private final long writeId;
+    private final String queryId;
     private final QueryRequest request;
     private final Schedule schedule;
     private final List<Fragment> fragments;
@@ -39,9 +43,10 @@ final class StartEncoder {
     private final Map<List<Integer>, MappingSpec> mappingSpecs = new HashMap<>();
     private byte @Nullable [] sharedPart;
 
-    StartEncoder(long attemptId, long writeId, QueryRequest request, Schedule schedule) {
+    StartEncoder(long attemptId, long writeId, String queryId, QueryRequest request, Schedule schedule) {
         this.attemptId = attemptId;
         this.writeId = writeId;
+        this.queryId = queryId;
         this.request = request;
         this.schedule = schedule;
         this.fragments = request.query().plan().fragments();
@@ -72,6 +77,7 @@ final class StartEncoder {
                                 .toList()));
         return new NodeAssignment(
                 attemptId,
+                queryId,
                 0,
                 schedule.participants().size(),
                 request.context(),
@@ -102,6 +108,7 @@ final class StartEncoder {
         EvaluationContext context = request.context();
         StartRequest.Builder start = StartRequest.newBuilder()
                 .setAttemptId(attemptId)
+                .setQueryId(queryId)
                 .setZoneId(context.zone().getId())
                 .setTransactionStartMicros(context.transactionStartMicros())
                 .setStatementStartMicros(context.statementStartMicros())

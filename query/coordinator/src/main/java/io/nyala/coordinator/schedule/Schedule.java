@@ -1,7 +1,7 @@
 package io.nyala.coordinator.schedule;
 
-import io.nyala.coordinator.exchange.Endpoint;
 import io.nyala.metadata.DataFile;
+import io.nyala.worker.exchange.Endpoint;
 import java.util.List;
 import java.util.Map;
 

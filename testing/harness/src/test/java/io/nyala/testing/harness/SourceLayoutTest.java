@@ -25,6 +25,7 @@ class SourceLayoutTest {
             "daemon",
             "pgwire",
             "coordinator",
+            "worker",
             "execution",
             "optimizer",
             "analyzer",

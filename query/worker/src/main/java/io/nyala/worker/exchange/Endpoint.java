@@ -1,4 +1,4 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.NodeAddress;

@@ -1,11 +1,9 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.proto.Credit;
-import io.nyala.coordinator.proto.Frame;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.InboundMessage;
@@ -13,7 +11,10 @@ import io.nyala.rpc.Lane;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.Scheduler;
 import io.nyala.vector.BatchCodec;
+import io.nyala.worker.proto.Credit;
+import io.nyala.worker.proto.Frame;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,6 +133,10 @@ public final class ExchangeService {
                 + attempts.values().stream()
                         .mapToInt(attempt -> attempt.inboxes.size())
                         .sum();
+    }
+
+    Scheduler getScheduler() {
+        return transport.getScheduler();
     }
 
     Connection getDataConnection(Endpoint receiver) {

@@ -1,16 +1,7 @@
-package io.nyala.coordinator.attempt;
+package io.nyala.worker;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
-import io.nyala.coordinator.exchange.Endpoint;
-import io.nyala.coordinator.exchange.Outbox;
-import io.nyala.coordinator.exchange.StreamListener;
-import io.nyala.coordinator.proto.Failure;
-import io.nyala.coordinator.proto.FragmentProfile;
-import io.nyala.coordinator.proto.Frame;
-import io.nyala.coordinator.proto.NodeReport;
-import io.nyala.coordinator.proto.NodeStatistics;
 import io.nyala.execution.ExecutionStatistics;
 import io.nyala.execution.ExecutionStatistics.FragmentStatistics;
 import io.nyala.execution.FragmentAssignment;
@@ -22,6 +13,15 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.worker.NodeAssignment.FragmentWork;
+import io.nyala.worker.exchange.Endpoint;
+import io.nyala.worker.exchange.Outbox;
+import io.nyala.worker.exchange.StreamListener;
+import io.nyala.worker.proto.Failure;
+import io.nyala.worker.proto.FragmentProfile;
+import io.nyala.worker.proto.Frame;
+import io.nyala.worker.proto.NodeReport;
+import io.nyala.worker.proto.NodeStatistics;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -35,12 +35,13 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's fragments of one attempt, from the start message until all their output has been delivered. */
 final class HostedAttempt implements StreamListener {
-    private final FragmentHost host;
+    private final HostServices host;
     private final long attemptId;
+    private final String queryId;
     private final int nodeIndex;
     private final String coordinatorName;
     private final Consumer<NodeReport> reporter;
-    private final long arrivalNanos = System.nanoTime();
+    private final long arrivalNanos;
     private final CompletableFuture<Void> endFuture = new CompletableFuture<>();
     private final List<Outbox> outboxes = new ArrayList<>();
     private final List<Frame> inlineFrames = new ArrayList<>();
@@ -53,8 +54,15 @@ final class HostedAttempt implements StreamListener {
     private @Nullable QueryHandle handle;
 
     HostedAttempt(
-            FragmentHost host, long attemptId, int nodeIndex, String coordinatorName, Consumer<NodeReport> reporter) {
+            HostServices host,
+            long attemptId,
+            String queryId,
+            int nodeIndex,
+            String coordinatorName,
+            Consumer<NodeReport> reporter) {
         this.host = host;
+        this.arrivalNanos = host.getNanos();
+        this.queryId = queryId;
         this.attemptId = attemptId;
         this.nodeIndex = nodeIndex;
         this.coordinatorName = coordinatorName;
@@ -69,7 +77,7 @@ final class HostedAttempt implements StreamListener {
     /** @param resultSink the output of the root fragment, on the coordinator */
     void startFragments(Supplier<NodeAssignment> assignmentSource, @Nullable ExchangeSink resultSink) {
         try {
-            if (!host.exchange.startAttempt(attemptId)) {
+            if (!host.exchange().startAttempt(attemptId)) {
                 throw new NyalaException(
                         SqlState.CONNECTION_FAILURE, "the start message arrived after its attempt had ended");
             }
@@ -80,9 +88,9 @@ final class HostedAttempt implements StreamListener {
             synchronized (this) {
                 isProfiled = assignment.isProfiled();
                 unfinishedOutputCount = fragments.size();
-                setupNanos = System.nanoTime() - arrivalNanos;
+                setupNanos = host.getNanos() - arrivalNanos;
             }
-            QueryHandle startedHandle = host.engine.startQuery(fragments, assignment.context());
+            QueryHandle startedHandle = host.executor().startFragments(fragments, assignment);
             boolean wasEnded;
             synchronized (this) {
                 handle = startedHandle;
@@ -112,7 +120,7 @@ final class HostedAttempt implements StreamListener {
     }
 
     synchronized NodeStatistics getStatistics() {
-        NodeStatistics.Builder result = NodeStatistics.newBuilder().setElapsedNanos(System.nanoTime() - arrivalNanos);
+        NodeStatistics.Builder result = NodeStatistics.newBuilder().setElapsedNanos(host.getNanos() - arrivalNanos);
         if (handle == null) {
             return result.setQueuedNanos(result.getElapsedNanos()).build();
         }
@@ -173,10 +181,11 @@ final class HostedAttempt implements StreamListener {
             if (node instanceof RemoteSource source) {
                 sources.put(
                         source.fragmentId(),
-                        host.exchange.openSource(
-                                attemptId,
-                                source.fragmentId(),
-                                assignment.nodeCounts().get(source.fragmentId())));
+                        host.exchange()
+                                .openSource(
+                                        attemptId,
+                                        source.fragmentId(),
+                                        assignment.nodeCounts().get(source.fragmentId())));
             } else if (node instanceof TableScan scan) {
                 splits.put(scan.scanId(), assignment.splitsByScanId().getOrDefault(scan.scanId(), List.of()));
             }
@@ -190,8 +199,14 @@ final class HostedAttempt implements StreamListener {
 
     private Outbox openOutbox(NodeAssignment assignment, FragmentWork work) {
         int fragmentId = work.fragment().id();
-        Outbox outbox = host.exchange.openOutbox(
-                attemptId, fragmentId, nodeIndex, assignment.nodeCounts().get(fragmentId), work.receivers(), this);
+        Outbox outbox = host.exchange()
+                .openOutbox(
+                        attemptId,
+                        fragmentId,
+                        nodeIndex,
+                        assignment.nodeCounts().get(fragmentId),
+                        work.receivers(),
+                        this);
         synchronized (this) {
             outboxes.add(outbox);
             scanningFragmentIds.set(fragmentId, work.fragment().placement() == Fragment.Placement.SOURCE);
@@ -201,7 +216,7 @@ final class HostedAttempt implements StreamListener {
 
     private void finishExecution(@Nullable Throwable error) {
         if (error != null) {
-            failAttempt(Failures.classifyError(error, host.getLocalName()));
+            failAttempt(Failures.classifyError(error, host.getLocalName(), queryId));
             return;
         }
         CompletableFuture<Void> delivery;
@@ -250,13 +265,13 @@ final class HostedAttempt implements StreamListener {
         if (startedHandle != null && !startedHandle.getCompletionFuture().isDone()) {
             startedHandle.cancelQuery(new NyalaException(SqlState.QUERY_CANCELED, "the query attempt has ended"));
         }
-        host.exchange.endAttempt(attemptId);
+        host.exchange().endAttempt(attemptId);
         endFuture.complete(null);
     }
 
     private void meterLoad(ExecutionStatistics statistics) {
         long demandNanos = statistics.cpuNanos() + statistics.queuedNanos();
-        host.loadMeter.recordDemand(demandNanos - meteredNanos, statistics.cpuNanos());
+        host.demandListener().recordDemand(demandNanos - meteredNanos, statistics.cpuNanos());
         meteredNanos = demandNanos;
     }
 

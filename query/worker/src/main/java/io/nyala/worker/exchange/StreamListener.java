@@ -1,7 +1,7 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
 import io.nyala.common.NyalaException;
-import io.nyala.coordinator.proto.Frame;
+import io.nyala.worker.proto.Frame;
 
 /** What the outbound streams of an attempt need from their owner on this node. */
 public interface StreamListener {

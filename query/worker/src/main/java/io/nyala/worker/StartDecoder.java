@@ -1,10 +1,5 @@
-package io.nyala.coordinator.attempt;
+package io.nyala.worker;
 
-import io.nyala.coordinator.attempt.NodeAssignment.FragmentWork;
-import io.nyala.coordinator.exchange.Endpoint;
-import io.nyala.coordinator.proto.FragmentSpec;
-import io.nyala.coordinator.proto.ScanSpec;
-import io.nyala.coordinator.proto.StartRequest;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
@@ -12,6 +7,11 @@ import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
 import io.nyala.plan.PlanCodec;
 import io.nyala.rpc.NodeAddress;
+import io.nyala.worker.NodeAssignment.FragmentWork;
+import io.nyala.worker.exchange.Endpoint;
+import io.nyala.worker.proto.FragmentSpec;
+import io.nyala.worker.proto.ScanSpec;
+import io.nyala.worker.proto.StartRequest;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Reads a start message. Nothing here consults this node's metadata, so a fragment sees only its query's snapshot. */
-final class StartDecoder {
+public final class StartDecoder {
     private StartDecoder() {}
 
     static NodeAssignment decodeStart(StartRequest start, String localName) {
@@ -44,6 +44,7 @@ final class StartDecoder {
                 SessionFunctions.UNAVAILABLE);
         return new NodeAssignment(
                 start.getAttemptId(),
+                start.getQueryId(),
                 start.getNodeIndex(),
                 start.getNodeCount(),
                 context,
@@ -57,7 +58,8 @@ final class StartDecoder {
                 splits);
     }
 
-    static ScanSplit createSplit(DataFile file, ColumnMapping mapping, List<String> workerNames, String localName) {
+    public static ScanSplit createSplit(
+            DataFile file, ColumnMapping mapping, List<String> workerNames, String localName) {
         return new ScanSplit(file, mapping, workerNames.contains(localName) ? List.of() : workerNames);
     }
 

@@ -1,23 +1,23 @@
-package io.nyala.coordinator.attempt;
+package io.nyala.worker;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.proto.Failure;
 import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.storage.ReplicaFailureException;
+import io.nyala.worker.proto.Failure;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Conversions between exceptions and the failure reports that decide whether and where a query is retried. */
-final class Failures {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+public final class Failures {
+    private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
 
     private Failures() {}
 
     /** Classifies an error that was raised on worker localName. */
-    static Failure classifyError(Throwable error, String localName) {
+    static Failure classifyError(Throwable error, String localName, String queryId) {
         NyalaException exception = NyalaException.from(error);
         if (exception instanceof ReplicaFailureException replica) {
             return createFailure(Failure.Kind.REPLICA, replica.getWorkerName(), exception).toBuilder()
@@ -25,7 +25,7 @@ final class Failures {
                     .build();
         }
         if (exception.getSqlState() == SqlState.INTERNAL_ERROR) {
-            LOGGER.error("Fragment failed", exception);
+            LOG.error("A fragment of query {} failed", queryId, exception);
         }
         Failure.Kind kind = switch (exception.getSqlState()) {
             case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, ADMIN_SHUTDOWN, IO_ERROR, DISK_FULL -> Failure.Kind.NODE;
@@ -34,7 +34,7 @@ final class Failures {
         return createFailure(kind, localName, exception);
     }
 
-    static Failure createFailure(Failure.Kind kind, String workerName, NyalaException cause) {
+    public static Failure createFailure(Failure.Kind kind, String workerName, NyalaException cause) {
         return Failure.newBuilder()
                 .setKind(kind)
                 .setWorkerName(workerName)
@@ -51,7 +51,7 @@ final class Failures {
                         && closed.getReason() == ConnectionClosedException.Reason.SILENCE);
     }
 
-    static NyalaException createException(Failure failure) {
+    public static NyalaException createException(Failure failure) {
         String message = switch (failure.getKind()) {
             case NODE ->
                 "worker %s failed during the query: %s".formatted(failure.getWorkerName(), failure.getMessage());

@@ -1,11 +1,11 @@
-package io.nyala.coordinator.attempt;
+package io.nyala.worker;
 
-import io.nyala.coordinator.exchange.Endpoint;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.FileIds;
 import io.nyala.plan.Fragment;
+import io.nyala.worker.exchange.Endpoint;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param nodeCounts the number of nodes that run each fragment of the plan, by fragment id
  * @param writeId 0 unless the plan writes files
  */
-record NodeAssignment(
+public record NodeAssignment(
         long attemptId,
+        String queryId,
         int nodeIndex,
         int nodeCount,
         EvaluationContext context,
@@ -28,7 +29,7 @@ record NodeAssignment(
         List<FragmentWork> fragments,
         Map<Integer, List<ScanSplit>> splitsByScanId) {
     /** @param receivers empty for the root fragment */
-    record FragmentWork(Fragment fragment, List<Endpoint> receivers) {}
+    public record FragmentWork(Fragment fragment, List<Endpoint> receivers) {}
 
     /** Gives each node an equal share of the write's file ids. */
     @Nullable

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;

@@ -1,37 +1,31 @@
-package io.nyala.coordinator.attempt;
+package io.nyala.worker;
 
-import io.nyala.coordinator.admission.LoadMeter;
-import io.nyala.coordinator.exchange.ExchangeService;
-import io.nyala.coordinator.exchange.MessageTypes;
-import io.nyala.coordinator.proto.AttemptReference;
-import io.nyala.coordinator.proto.NodeReport;
-import io.nyala.coordinator.proto.NodeStatistics;
-import io.nyala.coordinator.proto.StartRequest;
-import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.worker.exchange.MessageTypes;
+import io.nyala.worker.proto.AttemptReference;
+import io.nyala.worker.proto.Frame;
+import io.nyala.worker.proto.NodeReport;
+import io.nyala.worker.proto.NodeStatistics;
+import io.nyala.worker.proto.StartRequest;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Runs the fragments that coordinators assign to this worker, and drops those of a coordinator that has gone. */
-final class FragmentHost {
-    final ExecutionEngine engine;
-    final ExchangeService exchange;
-    final LoadMeter loadMeter;
-    private final RpcTransport transport;
+public final class FragmentHost {
+    private final HostServices services;
     private final Map<Long, HostedAttempt> attempts = new ConcurrentHashMap<>();
     private final LongAdder receivedStartCount = new LongAdder();
 
-    FragmentHost(RpcTransport transport, ExecutionEngine engine, ExchangeService exchange, LoadMeter loadMeter) {
-        this.transport = transport;
-        this.engine = engine;
-        this.exchange = exchange;
-        this.loadMeter = loadMeter;
+    /** Registers its message handlers with the transport of services. */
+    public FragmentHost(HostServices services) {
+        this.services = services;
+        RpcTransport transport = services.transport();
         transport.registerHandler(MessageTypes.START, this::receiveStart);
         transport.registerHandler(MessageTypes.CANCEL, message -> cancelAttempt(getAttemptId(message)));
         transport.registerHandler(MessageTypes.PROBE, message -> {
@@ -41,34 +35,40 @@ final class FragmentHost {
     }
 
     /** Starts the coordinator's own fragments on the calling thread. */
-    void startLocally(NodeAssignment assignment, ExchangeSink resultSink, Consumer<NodeReport> reporter) {
-        addAttempt(assignment.attemptId(), 0, getLocalName(), reporter).startFragments(() -> assignment, resultSink);
+    public void startLocally(NodeAssignment assignment, ExchangeSink resultSink, Consumer<NodeReport> reporter) {
+        addAttempt(assignment.attemptId(), assignment.queryId(), 0, services.getLocalName(), reporter)
+                .startFragments(() -> assignment, resultSink);
     }
 
-    void cancelAttempt(long attemptId) {
+    public void cancelAttempt(long attemptId) {
         HostedAttempt attempt = attempts.get(attemptId);
         if (attempt != null) {
             attempt.cancelAttempt();
         } else {
-            exchange.endAttempt(attemptId);
+            services.exchange().endAttempt(attemptId);
         }
     }
 
-    int readLoad() {
-        attempts.values().forEach(HostedAttempt::meterLoad);
-        return loadMeter.readLoad();
+    /** Delivers rows that arrived inside a report to this worker as coordinator. */
+    public void receiveInlineFrame(Frame frame) {
+        services.exchange().receiveFrame(frame, null);
     }
 
-    int getAttemptCount() {
+    /** Passes the processor demand of the running attempts, since the last call, to the demand listener. */
+    public void meterDemand() {
+        attempts.values().forEach(HostedAttempt::meterLoad);
+    }
+
+    public int getOpenStreamCount() {
+        return services.exchange().getOpenStreamCount();
+    }
+
+    public int getAttemptCount() {
         return attempts.size();
     }
 
-    long getReceivedStartCount() {
+    public long getReceivedStartCount() {
         return receivedStartCount.sum();
-    }
-
-    String getLocalName() {
-        return transport.getLocalIdentity().name();
     }
 
     private void receiveStart(InboundMessage message) {
@@ -77,6 +77,7 @@ final class FragmentHost {
         receivedStartCount.increment();
         HostedAttempt attempt = addAttempt(
                 start.getAttemptId(),
+                start.getQueryId(),
                 start.getNodeIndex(),
                 message.getSender().name(),
                 report -> connection.send(MessageTypes.REPORT, report));
@@ -87,13 +88,14 @@ final class FragmentHost {
             closeListener.close();
         });
         // Decoding a plan can load classes and takes time in proportion to the files, so it leaves the control loop.
-        Thread.startVirtualThread(
-                () -> attempt.startFragments(() -> StartDecoder.decodeStart(start, getLocalName()), null));
+        services.decoder()
+                .execute(() ->
+                        attempt.startFragments(() -> StartDecoder.decodeStart(start, services.getLocalName()), null));
     }
 
     private HostedAttempt addAttempt(
-            long attemptId, int nodeIndex, String coordinatorName, Consumer<NodeReport> reporter) {
-        HostedAttempt attempt = new HostedAttempt(this, attemptId, nodeIndex, coordinatorName, reporter);
+            long attemptId, String queryId, int nodeIndex, String coordinatorName, Consumer<NodeReport> reporter) {
+        HostedAttempt attempt = new HostedAttempt(services, attemptId, queryId, nodeIndex, coordinatorName, reporter);
         attempts.put(attemptId, attempt);
         attempt.getEndFuture().thenRun(() -> attempts.remove(attemptId));
         return attempt;

@@ -1,8 +1,8 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
-import io.nyala.coordinator.proto.Credit;
-import io.nyala.coordinator.proto.Frame;
 import io.nyala.rpc.Connection;
+import io.nyala.worker.proto.Credit;
+import io.nyala.worker.proto.Frame;
 import org.jspecify.annotations.Nullable;
 
 /** Returns credit to a sender on another node, half a window at a time. */

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.attempt;
+package io.nyala.worker;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -14,12 +14,12 @@ import java.util.List;
 import java.util.Objects;
 
 /** The packed encoding of the files of one scan in a start message. */
-final class FileListCodec {
+public final class FileListCodec {
     private static final int BUFFER_BYTES = 1024;
 
     private FileListCodec() {}
 
-    static ByteString encodeFiles(List<DataFile> files) {
+    public static ByteString encodeFiles(List<DataFile> files) {
         ByteString.Output bytes = ByteString.newOutput(BUFFER_BYTES);
         CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
         try {

@@ -1,12 +1,12 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.proto.Frame;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Registration;
 import io.nyala.vector.Batch;
+import io.nyala.worker.proto.Frame;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +89,12 @@ final class RemoteStream extends OutboundStream {
                 service.routeCredits(frame.getAttemptId(), frame.getFragmentId(), frame.getReceiverIndex(), this);
         Registration watch = opened.watch();
         // The listener may run at once, while this stream is locked.
-        Registration closeListener = opened.addCloseListener(cause -> Thread.startVirtualThread(() -> {
-            if (!doneFuture.isDone()) {
-                listener.failLink(receiver, cause);
-            }
-        }));
+        Registration closeListener =
+                opened.addCloseListener(cause -> service.getScheduler().execute(() -> {
+                    if (!doneFuture.isDone()) {
+                        listener.failLink(receiver, cause);
+                    }
+                }));
         doneFuture.thenRun(() -> List.of(route, watch, closeListener).forEach(Registration::close));
         return opened;
     }

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
 import com.google.protobuf.ByteString;
 import io.nyala.vector.Batch;

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.exchange;
+package io.nyala.worker.exchange;
 
 /** The message types of query execution. */
 public final class MessageTypes {

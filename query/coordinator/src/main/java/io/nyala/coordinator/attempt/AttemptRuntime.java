@@ -1,0 +1,128 @@
+package io.nyala.coordinator.attempt;
+
+import io.netty.buffer.ByteBuf;
+import io.nyala.coordinator.admission.HedgeBudget;
+import io.nyala.coordinator.admission.LoadMeter;
+import io.nyala.coordinator.schedule.Exclusions;
+import io.nyala.coordinator.schedule.FragmentScheduler;
+import io.nyala.coordinator.schedule.PeerLatencies;
+import io.nyala.coordinator.schedule.Schedule;
+import io.nyala.coordinator.schedule.SchedulingInput;
+import io.nyala.health.MembershipService;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.worker.FragmentHost;
+import io.nyala.worker.exchange.MessageTypes;
+import io.nyala.worker.proto.NodeReport;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the attempts of one coordinator share. It routes reports and membership changes to them. All its time and I/O come
+ * from transport, so that it runs unchanged in a simulation. Thread-safe.
+ */
+public final class AttemptRuntime {
+    private final RpcTransport transport;
+    private final MembershipService membership;
+    private final FragmentHost host;
+    private final int processorCount;
+    private final DispatchLog dispatchLog = new DispatchLog();
+    private final HedgeBudget hedgeBudget = new HedgeBudget();
+    private final PeerLatencies latencies;
+    private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
+    private volatile double tailFactor = 1;
+
+    /** Registers its message handler with transport. */
+    public AttemptRuntime(RpcTransport transport, MembershipService membership, FragmentHost host, int processorCount) {
+        this.transport = transport;
+        this.membership = membership;
+        this.host = host;
+        this.processorCount = processorCount;
+        this.latencies = new PeerLatencies(transport.getScheduler());
+        transport.registerHandler(
+                MessageTypes.REPORT, message -> receiveReport(message.parsePayload(NodeReport.parser())));
+        membership.addListener(dispatchLog::recordDeaths);
+        membership.addListener(view -> attempts.values().forEach(attempt -> attempt.postView(view)));
+    }
+
+    /** Call once a second, since a change of the loads calls no membership listener. */
+    public void recordLoads(MembershipView view) {
+        tailFactor = LoadMeter.estimateTailFactor(view);
+    }
+
+    /** Throws CANNOT_CONNECT_NOW if a file has no usable replica. */
+    Schedule createSchedule(QueryRequest request, Exclusions exclusions, RandomGenerator random) {
+        SchedulingInput input = new SchedulingInput(
+                membership.getView(),
+                membership.getLocalWorker(),
+                replicaSetId -> request.snapshot().getReplicaSet(replicaSetId).workerNames(),
+                exclusions,
+                latencies,
+                processorCount,
+                request.options().nodeOpeningMicros() * 1000L,
+                random);
+        return FragmentScheduler.createSchedule(
+                request.query().plan(),
+                scanId -> request.query().scans().get(scanId).files(),
+                input);
+    }
+
+    /** Returns the connection that carries payload, or null after releasing payload if worker is marked dead (P4). */
+    @Nullable
+    Connection sendStart(WorkerInfo worker, ByteBuf payload, String queryId) {
+        long decisionNanos = getNanos();
+        if (membership.getView().isDead(worker.name(), worker.incarnation())) {
+            payload.release();
+            return null;
+        }
+        Connection connection = worker.getConnection(transport, Lane.CONTROL);
+        connection.send(MessageTypes.START, payload);
+        dispatchLog.recordStart(queryId, worker, decisionNanos);
+        return connection;
+    }
+
+    /** Routes the reports of attemptId to attempt until the result is closed. */
+    Registration registerAttempt(long attemptId, Attempt attempt) {
+        attempts.put(attemptId, attempt);
+        return () -> attempts.remove(attemptId);
+    }
+
+    /** Delivers the report's rows at once, and posts the rest to its attempt. */
+    void receiveReport(NodeReport report) {
+        Attempt attempt = attempts.get(report.getAttemptId());
+        if (attempt != null) {
+            attempt.postReport(report);
+            report.getFramesList().forEach(host::receiveInlineFrame);
+        }
+    }
+
+    double getTailFactor() {
+        return tailFactor;
+    }
+
+    long getNanos() {
+        return transport.getScheduler().getNanos();
+    }
+
+    MembershipService getMembership() {
+        return membership;
+    }
+
+    FragmentHost getHost() {
+        return host;
+    }
+
+    HedgeBudget getHedgeBudget() {
+        return hedgeBudget;
+    }
+
+    PeerLatencies getLatencies() {
+        return latencies;
+    }
+}

@@ -1,0 +1,35 @@
+package io.nyala.worker;
+
+import io.nyala.rpc.RpcTransport;
+import io.nyala.worker.exchange.ExchangeService;
+import java.util.concurrent.Executor;
+
+/**
+ * What the hosted attempts of one worker share.
+ *
+ * @param decoder runs the decoding of start messages, which is too slow for the control loop
+ */
+public record HostServices(
+        RpcTransport transport,
+        FragmentExecutor executor,
+        ExchangeService exchange,
+        DemandListener demandListener,
+        Executor decoder) {
+    /** Receives the processor demand of the hosted attempts. */
+    @FunctionalInterface
+    public interface DemandListener {
+        /**
+         * @param nanos the time during which an attempt ran on a processor or waited for one
+         * @param totalCpuNanos the processor time that the attempt has used on this worker
+         */
+        void recordDemand(long nanos, long totalCpuNanos);
+    }
+
+    String getLocalName() {
+        return transport.getLocalIdentity().name();
+    }
+
+    long getNanos() {
+        return transport.getScheduler().getNanos();
+    }
+}
