@@ -3,7 +3,7 @@ package io.nyala.metadata;
 import java.util.List;
 
 /**
- * @param sqlText the query, which is analyzed again under searchPath at each use
+ * @param sqlText the query, which is analyzed at each use, under searchPath and the bindings in extensions
  * @param dependencies the tables and views that sqlText names
  */
 public record ViewDefinition(
@@ -22,6 +22,6 @@ public record ViewDefinition(
         return new ViewDefinition(sqlText, columns, searchPath, dependencies, newExtensions);
     }
 
-    /** While the view exists, the relation and these columns cannot be renamed or retyped, and dropping them needs CASCADE. */
+    /** While the view exists, the relation and these columns cannot be retyped, and dropping them needs CASCADE. */
     public record Dependency(int relationId, List<Integer> columnIds) {}
 }

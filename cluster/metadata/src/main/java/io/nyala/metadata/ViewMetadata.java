@@ -30,4 +30,9 @@ public final class ViewMetadata implements Relation {
     public Extensions getExtensions() {
         return definition.extensions();
     }
+
+    /** Whether the names in the view's text are bound to ids. Releases without view bindings stored only the text. */
+    public boolean hasBindings() {
+        return !getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY).isEmpty();
+    }
 }

@@ -1,6 +1,7 @@
 package io.nyala.analyzer;
 
 import io.nyala.function.ConstantFolder;
+import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.TableMetadata;
@@ -8,7 +9,9 @@ import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.DataType;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** Resolves names and types, and checks privileges. One instance serves one statement, on one thread. */
@@ -23,7 +26,20 @@ public final class Analyzer {
 
     /** Checks the SELECT privilege on every relation. No result column has the type UNKNOWN. */
     public AnalyzedQuery analyzeQuery(Query query) {
-        return runAnalysis(scope -> QueryAnalyzer.analyzeQuery(scope, query));
+        return runAnalysis(createLiteralBinder(), scope -> QueryAnalyzer.analyzeQuery(scope, query));
+    }
+
+    /** The query of a view, and what to store with its text. */
+    public record AnalyzedView(AnalyzedQuery query, ViewBindings bindings) {}
+
+    /** Like analyzeQuery, and records the meaning of the names and literals of query. */
+    public AnalyzedView analyzeView(Query query) {
+        Map<ViewBindings.TypedText, Object> literalValues = new LinkedHashMap<>();
+        AnalyzedQuery analyzed = runAnalysis(
+                LiteralBinder.createRecording(context.evaluationContext(), literalValues),
+                scope -> QueryAnalyzer.analyzeQuery(scope, query));
+        return new AnalyzedView(
+                analyzed, ViewBindings.create(context.snapshot(), analyzed.dependencies(), literalValues));
     }
 
     /**
@@ -32,12 +48,14 @@ public final class Analyzer {
      * VALUES list of constants, the root is a Values node whose outputs are the result columns.
      */
     public AnalyzedQuery analyzeInsertSource(TableMetadata table, List<String> columnNames, Query source) {
-        return runAnalysis(scope -> new InsertAnalyzer(scope, table, columnNames).analyzeSource(source));
+        return runAnalysis(
+                createLiteralBinder(), scope -> new InsertAnalyzer(scope, table, columnNames).analyzeSource(source));
     }
 
     /** Evaluates an expression without columns or subqueries, with an assignment cast to type. */
     public Literal evaluateConstant(SqlExpression expression, DataType type) {
-        Expression value = ExpressionBinder.bindAsType(createScope(false), expression, type, "the statement");
+        Expression value =
+                ExpressionBinder.bindAsType(createScope(false, LiteralBinder.NONE), expression, type, "the statement");
         return new Literal(ConstantFolder.evaluateConstant(value, context.evaluationContext()), type);
     }
 
@@ -51,18 +69,25 @@ public final class Analyzer {
     }
 
     /** Runs analysis a second time if the first learned something that its earlier parts depend on. */
-    private AnalyzedQuery runAnalysis(Function<Scope, QueryPlan> analysis) {
-        Scope scope = createScope(false);
+    private AnalyzedQuery runAnalysis(LiteralBinder literalBinder, Function<Scope, QueryPlan> analysis) {
+        Scope scope = createScope(false, literalBinder);
         QueryPlan plan = analysis.apply(scope);
         if (parameters.hasUntypedOutput() || scope.state().needsRowMarkers()) {
             parameters.fixTypes();
-            scope = createScope(scope.state().needsRowMarkers());
+            scope = createScope(scope.state().needsRowMarkers(), literalBinder);
             plan = analysis.apply(scope);
         }
         return scope.state().createResult(plan);
     }
 
-    private Scope createScope(boolean hasRowMarkers) {
-        return Scope.createRoot(new StatementState(context, parameters, hasRowMarkers), List.of());
+    private LiteralBinder createLiteralBinder() {
+        EvaluationContext preparationContext = context.preparationContext();
+        return preparationContext == null
+                ? LiteralBinder.NONE
+                : LiteralBinder.createForPreparedStatement(preparationContext);
+    }
+
+    private Scope createScope(boolean hasRowMarkers, LiteralBinder literalBinder) {
+        return Scope.createRoot(new StatementState(context, parameters, hasRowMarkers, literalBinder), List.of());
     }
 }

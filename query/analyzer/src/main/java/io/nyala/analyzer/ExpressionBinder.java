@@ -60,7 +60,12 @@ final class ExpressionBinder {
 
     static Expression bindExpression(Scope scope, SqlExpression syntax) {
         try {
-            return scope.state().getParameters().inferTypes(bindNode(scope, syntax));
+            Expression value = scope.state().getParameters().inferTypes(bindNode(scope, syntax));
+            SourceMap sourceMap = scope.findSourceMap();
+            if (sourceMap != null) {
+                sourceMap.recordExpression(syntax, value);
+            }
+            return value;
         } catch (NyalaException exception) {
             throw exception.withPosition(syntax.position());
         }
@@ -238,7 +243,7 @@ final class ExpressionBinder {
         for (int index = 0; index < row.type().children().size(); index++) {
             fields.add(new Field(row.type().getFieldName(index), FunctionRegistry.buildFieldAccess(row, index), null));
         }
-        return fields;
+        return scope.views().isEmpty() ? fields : scope.views().getLast().bindRecordFields(fields);
     }
 
     private static Expression bindFieldAccess(Scope scope, FieldAccess access) {

@@ -47,8 +47,7 @@ final class FromAnalyzer {
         return switch (reference) {
             case NamedRelation relation -> {
                 FromItem item = Errors.runAtPosition(
-                        relation.name().position(),
-                        () -> RelationResolver.resolveRelation(outerScope, relation.name()));
+                        relation.name().position(), () -> RelationResolver.resolveRelation(outerScope, relation));
                 yield applyAlias(outerScope, item, relation.alias());
             }
             case SampledRelation sample ->
@@ -109,6 +108,17 @@ final class FromAnalyzer {
             Field field = fields.get(index);
             fields.set(index, new Field(names.get(index), scope.useField(field), field.origin()));
         }
-        return new FromItem(item.plan(), Namespace.ofItem(alias.name(), null, fields));
+        // Column aliases do not change the row type of a table or view.
+        List<Namespace.NamedItem> items = item.namespace().items();
+        boolean isRelation = items.size() == 1
+                && items.getFirst().schemaName() != null
+                && items.getFirst().fields().equals(item.namespace().fields());
+        return new FromItem(
+                item.plan(),
+                Namespace.ofItem(
+                        alias.name(),
+                        null,
+                        fields,
+                        isRelation ? items.getFirst().rowFields() : fields));
     }
 }

@@ -2,7 +2,6 @@ package io.nyala.analyzer;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.function.ConstantFolder;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
@@ -59,8 +58,7 @@ final class LimitPlanner {
         if (!Expressions.getColumns(count).isEmpty()) {
             return count;
         }
-        Object value = ConstantFolder.evaluateConstant(
-                count, scope.state().getContext().evaluationContext());
+        Object value = scope.evaluateConstant(count, syntax.position(), clauseName);
         if (value instanceof Long number && number < 0) {
             throw new NyalaException(negativeState, clauseName + " must not be negative");
         }

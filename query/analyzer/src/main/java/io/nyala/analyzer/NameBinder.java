@@ -25,6 +25,24 @@ final class NameBinder {
 
     /** Returns a column, or else the whole row of the relation with that name. */
     static Field resolveReference(Scope scope, ColumnReference reference) {
+        Field field = findReferencedField(scope, reference);
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null) {
+            sourceMap.columns.put(reference, field);
+        }
+        return field;
+    }
+
+    static List<Field> expandStar(Scope scope, Star star) {
+        List<Field> fields = listStarFields(scope, star);
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null) {
+            sourceMap.recordStar(star, fields, scope.namespace());
+        }
+        return fields;
+    }
+
+    private static Field findReferencedField(Scope scope, ColumnReference reference) {
         List<String> parts = reference.parts();
         String name = parts.getLast();
         if (parts.size() > 1) {
@@ -47,7 +65,7 @@ final class NameBinder {
         return new Field(name, bindWholeRow(scope, parts), null);
     }
 
-    static List<Field> expandStar(Scope scope, Star star) {
+    private static List<Field> listStarFields(Scope scope, Star star) {
         if (!star.qualifier().isEmpty()) {
             return Errors.runAtPosition(
                     star.position(), () -> resolveItem(scope, star.qualifier()).fields());
@@ -63,9 +81,12 @@ final class NameBinder {
         if (item.isScalar()) {
             return item.fields().getFirst().value();
         }
+        if (!scope.views().isEmpty()) {
+            scope.views().getLast().recordWholeRow(item.rowFields());
+        }
         Expression row = FunctionRegistry.buildNamedRow(
-                item.fields().stream().map(Field::name).toList(),
-                item.fields().stream().map(scope::useField).toList());
+                item.rowFields().stream().map(Field::name).toList(),
+                item.rowFields().stream().map(scope::useField).toList());
         if (item.isPresent() == null) {
             scope.state().requestRowMarkers();
         }

@@ -26,6 +26,7 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
 
     /**
      * @param schemaName null unless the item is a table or view without an alias
+     * @param rowFields the fields of the whole row: for a table or view, all its columns under their current names
      * @param isPresent TRUE, or for the padded side of an outer join a column that is NULL in the padded rows. Null if
      *     the join has no such column; see StatementState.hasRowMarkers
      * @param isScalar whether the item is a function with one output, which its name stands for instead of a record
@@ -34,16 +35,22 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
             String name,
             @Nullable String schemaName,
             List<Field> fields,
+            List<Field> rowFields,
             @Nullable Expression isPresent,
             boolean isScalar) {}
 
     static Namespace ofItem(String name, @Nullable String schemaName, List<Field> fields) {
-        return new Namespace(List.of(new NamedItem(name, schemaName, fields, Literal.TRUE, false)), fields);
+        return ofItem(name, schemaName, fields, fields);
+    }
+
+    static Namespace ofItem(String name, @Nullable String schemaName, List<Field> fields, List<Field> rowFields) {
+        return new Namespace(List.of(new NamedItem(name, schemaName, fields, rowFields, Literal.TRUE, false)), fields);
     }
 
     /** Returns this namespace of one item as that of a function with one output. */
     Namespace markScalar() {
-        return new Namespace(List.of(new NamedItem(items.getFirst().name, null, fields, Literal.TRUE, true)), fields);
+        return new Namespace(
+                List.of(new NamedItem(items.getFirst().name, null, fields, fields, Literal.TRUE, true)), fields);
     }
 
     /** Returns the names of both namespaces. */
@@ -74,7 +81,7 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
     Namespace withRowMarker(@Nullable Column marker) {
         List<NamedItem> markedItems = items.stream()
                 .map(item -> Literal.TRUE.equals(item.isPresent)
-                        ? new NamedItem(item.name, item.schemaName, item.fields, marker, item.isScalar)
+                        ? new NamedItem(item.name, item.schemaName, item.fields, item.rowFields, marker, item.isScalar)
                         : item)
                 .toList();
         return new Namespace(markedItems, fields);
@@ -116,7 +123,7 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
         Set<Column> columns = new HashSet<>();
         fields.forEach(field -> Expressions.collectColumns(field.value, columns));
         for (NamedItem item : items) {
-            item.fields.forEach(field -> Expressions.collectColumns(field.value, columns));
+            item.rowFields.forEach(field -> Expressions.collectColumns(field.value, columns));
             if (item.isPresent instanceof Column marker) {
                 columns.add(marker);
             }

@@ -1,6 +1,7 @@
 package io.nyala.analyzer;
 
 import io.nyala.analyzer.Namespace.Field;
+import io.nyala.analyzer.ViewBindings.BoundRelation;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression.Column;
@@ -11,15 +12,18 @@ import io.nyala.metadata.Relation;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.TableMetadata;
-import io.nyala.metadata.ViewDefinition.Dependency;
 import io.nyala.metadata.ViewMetadata;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.TableReference.NamedRelation;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.VirtualScan;
 import io.nyala.plan.VirtualTable;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Resolves a name in FROM to a WITH query, a table, a view or a virtual table, and checks the privilege to read it.
  *
- * <p>A view's text is analyzed at each use. It sees only the relations and columns that it used when it was created, so
- * that a later table or column changes neither its names nor its asterisks.
+ * <p>A view's text is analyzed at each use, against its ViewBindings. It sees only the relations and columns that it
+ * used when it was created, under the names that they had then.
  */
 final class RelationResolver {
     private static final String CATALOG_SCHEMA = "pg_catalog";
@@ -39,24 +43,25 @@ final class RelationResolver {
     private final Scope scope;
     private final AnalysisContext context;
     private final MetadataSnapshot snapshot;
-    private final @Nullable ViewMetadata view;
+    private final @Nullable ViewExpansion view;
+    private final NamedRelation syntax;
     /** The role whose privileges apply: the user's, or inside a view its owner's. */
     private final int roleId;
 
-    private RelationResolver(Scope scope) {
+    private RelationResolver(Scope scope, NamedRelation syntax) {
+        this.syntax = syntax;
         this.scope = scope;
         this.context = scope.state().getContext();
         this.snapshot = context.snapshot();
         this.view = scope.views().isEmpty() ? null : scope.views().getLast();
-        this.roleId = view != null
-                ? view.getOwnerId()
-                : snapshot.findRole(context.userName()).map(Role::id).orElse(Role.PUBLIC_ID);
+        this.roleId = view != null ? view.getView().getOwnerId() : getUserId();
     }
 
-    static FromItem resolveRelation(Scope scope, QualifiedName name) {
+    static FromItem resolveRelation(Scope scope, NamedRelation syntax) {
+        QualifiedName name = syntax.name();
         CommonTableBinding commonTable = name.getQualifier() == null ? scope.findCommonTable(name.getName()) : null;
         if (commonTable == null) {
-            return new RelationResolver(scope).resolveStoredName(name);
+            return new RelationResolver(scope, syntax).resolveStoredName(name);
         }
         QueryPlan plan = commonTable.planReference();
         return new FromItem(plan.root(), Namespace.ofItem(name.getName(), null, plan.getFields()));
@@ -70,19 +75,35 @@ final class RelationResolver {
             if (virtualTable != null) {
                 return planVirtualTable(virtualTable, schemaName, name.getName());
             }
-            Schema schema = snapshot.findSchema(schemaName).orElse(null);
-            if (schema != null && canUseSchema(schema)) {
-                Relation relation =
-                        snapshot.findRelation(schema.id(), name.getName()).orElse(null);
-                if (relation != null && (view == null || findDependency(view, relation) != null)) {
-                    return planRelation(relation, schemaName);
-                }
-            } else if (schema != null && name.getQualifier() != null) {
-                throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schemaName);
+            BoundRelation bound = view == null ? null : view.getBindings().findRelation(schemaName, name.getName());
+            Relation relation = view == null
+                    ? findStoredRelation(schemaName, name)
+                    : bound == null
+                            ? null
+                            : snapshot.findRelation(bound.relationId()).orElse(null);
+            if (relation != null) {
+                return planRelation(relation, schemaName, bound);
             }
         }
-        throw new NyalaException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")
-                .withHint(suggestRelation(name.getName(), schemaNames));
+        throw createUndefinedError(name).withHint(suggestRelation(name.getName(), schemaNames));
+    }
+
+    private @Nullable Relation findStoredRelation(String schemaName, QualifiedName name) {
+        Schema schema = snapshot.findSchema(schemaName).orElse(null);
+        if (schema != null && canUseSchema(schema)) {
+            return snapshot.findRelation(schema.id(), name.getName()).orElse(null);
+        } else if (schema != null && name.getQualifier() != null) {
+            throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schemaName);
+        }
+        return null;
+    }
+
+    static NyalaException createUndefinedError(QualifiedName name) {
+        return new NyalaException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    }
+
+    private int getUserId() {
+        return snapshot.findRole(context.userName()).map(Role::id).orElse(Role.PUBLIC_ID);
     }
 
     private void checkDatabaseName(QualifiedName name) {
@@ -99,8 +120,14 @@ final class RelationResolver {
     }
 
     private List<String> getSearchPath() {
-        List<String> path = new ArrayList<>(
-                view == null ? context.searchPath() : view.getDefinition().searchPath());
+        return addCatalogSchema(
+                view == null
+                        ? context.searchPath()
+                        : view.getView().getDefinition().searchPath());
+    }
+
+    static List<String> addCatalogSchema(List<String> searchPath) {
+        List<String> path = new ArrayList<>(searchPath);
         if (!path.contains(CATALOG_SCHEMA)) {
             path.addFirst(CATALOG_SCHEMA);
         }
@@ -108,7 +135,7 @@ final class RelationResolver {
     }
 
     private boolean canUseSchema(Schema schema) {
-        return view != null || snapshot.hasPrivilege(roleId, schema.id(), Privilege.USAGE);
+        return !scope.state().checksPrivileges() || snapshot.hasPrivilege(roleId, schema.id(), Privilege.USAGE);
     }
 
     private @Nullable String suggestRelation(String name, List<String> schemaNames) {
@@ -124,13 +151,6 @@ final class RelationResolver {
         return Errors.suggestName("table", name, names);
     }
 
-    private static @Nullable Dependency findDependency(ViewMetadata dependentView, Relation relation) {
-        return dependentView.getDefinition().dependencies().stream()
-                .filter(dependency -> dependency.relationId() == relation.getId())
-                .findFirst()
-                .orElse(null);
-    }
-
     private FromItem planVirtualTable(VirtualTable table, String schemaName, String name) {
         List<Column> columns = new ArrayList<>();
         for (String columnName : table.getColumnNames()) {
@@ -144,31 +164,65 @@ final class RelationResolver {
                         name, schemaName, QueryPlan.ofColumns(scan, columns).getFields()));
     }
 
-    private FromItem planRelation(Relation relation, String schemaName) {
-        if (!snapshot.hasPrivilege(roleId, relation.getId(), Privilege.SELECT)) {
-            throw new NyalaException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "permission denied for " + (relation instanceof ViewMetadata ? "view " : "table ")
-                            + relation.getName());
+    /** @param bound null unless the name is in the text of a view */
+    private FromItem planRelation(Relation relation, String schemaName, @Nullable BoundRelation bound) {
+        if (scope.state().checksPrivileges()) {
+            checkReadable(relation);
         }
         if (view == null) {
             scope.state().recordRelationUse(relation.getId());
         }
         PlanNode plan = switch (relation) {
             case TableMetadata table -> planTable(table);
-            case ViewMetadata nestedView -> planView(nestedView);
+            case ViewMetadata nestedView ->
+                needsBarrier(nestedView)
+                        ? new SecurityBarrier(planView(nestedView), nestedView.getName())
+                        : planView(nestedView);
         };
-        Dependency dependency = view == null ? null : findDependency(view, relation);
-        List<Column> columns = plan.getOutputColumns();
-        List<Field> fields = new ArrayList<>();
-        for (int index = 0; index < columns.size(); index++) {
-            var column = relation.getColumns().get(index);
-            if (dependency == null || dependency.columnIds().contains(column.id())) {
-                fields.add(
-                        new Field(column.name(), columns.get(index), new ColumnOrigin(relation.getId(), column.id())));
-            }
+        List<Field> rowFields = new ArrayList<>();
+        for (Column output : plan.getOutputColumns()) {
+            var column = relation.getColumns().get(rowFields.size());
+            rowFields.add(new Field(column.name(), output, new ColumnOrigin(relation.getId(), column.id())));
         }
-        return new FromItem(plan, Namespace.ofItem(relation.getName(), schemaName, fields));
+        List<Field> fields = view == null || bound == null ? rowFields : view.bindRelationFields(bound, rowFields);
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null) {
+            sourceMap.relations.add(new SourceMap.RelationUse(syntax, relation, fields));
+        }
+        return new FromItem(plan, Namespace.ofItem(syntax.name().getName(), schemaName, fields, rowFields));
+    }
+
+    private void checkReadable(Relation relation) {
+        if (!snapshot.hasPrivilege(roleId, relation.getId(), Privilege.SELECT)) {
+            throw new NyalaException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied for " + (relation instanceof ViewMetadata ? "view " : "table ")
+                            + relation.getName());
+        }
+        if (!context.revocationCheck().isReadable(roleId, relation.getId())) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: relation \"" + relation.getName()
+                            + "\" was dropped, or the privilege to read it was revoked, concurrently");
+        }
+    }
+
+    /** Whether the user, or the owner of an enclosing view, could not read the relations of nestedView directly. */
+    private boolean needsBarrier(ViewMetadata nestedView) {
+        if (!scope.state().checksPrivileges()) {
+            return false;
+        }
+        List<Integer> readerIds = new ArrayList<>(List.of(getUserId()));
+        scope.views().forEach(enclosing -> readerIds.add(enclosing.getView().getOwnerId()));
+        return nestedView.getDefinition().dependencies().stream()
+                .flatMap(dependency -> snapshot.findRelation(dependency.relationId()).stream())
+                .anyMatch(relation -> readerIds.stream().anyMatch(readerId -> !canReadDirectly(readerId, relation)));
+    }
+
+    private boolean canReadDirectly(int readerId, Relation relation) {
+        return snapshot.hasPrivilege(readerId, relation.getId(), Privilege.SELECT)
+                && snapshot.hasPrivilege(readerId, relation.getSchemaId(), Privilege.USAGE)
+                && context.revocationCheck().isReadable(readerId, relation.getId());
     }
 
     private PlanNode planTable(TableMetadata table) {
@@ -186,28 +240,36 @@ final class RelationResolver {
     }
 
     private PlanNode planView(ViewMetadata nestedView) {
-        if (scope.views().contains(nestedView) || scope.views().size() >= AnalyzerLimits.MAX_VIEW_DEPTH) {
+        if (scope.views().stream().anyMatch(enclosing -> enclosing.getView().getId() == nestedView.getId())
+                || scope.views().size() >= AnalyzerLimits.MAX_VIEW_DEPTH) {
             throw new NyalaException(
                     SqlState.STATEMENT_TOO_COMPLEX,
                     "view \"" + nestedView.getName() + "\" refers to itself or is nested more than "
                             + AnalyzerLimits.MAX_VIEW_DEPTH + " levels deep");
         }
-        List<ViewMetadata> views = new ArrayList<>(scope.views());
-        views.add(nestedView);
+        List<ViewExpansion> views = new ArrayList<>(scope.views());
+        views.add(new ViewExpansion(nestedView, context));
         Scope viewScope = Scope.createRoot(scope.state(), views);
         try {
             QueryPlan plan = QueryAnalyzer.analyzeQuery(
                     viewScope, SqlParser.parseQuery(nestedView.getDefinition().sqlText()));
-            return QueryAnalyzer.coerceOutputs(
-                    viewScope,
-                    plan,
-                    nestedView.getColumns().stream()
-                            .map(column -> column.type())
-                            .toList());
+            List<DataType> types = new ArrayList<>();
+            for (var column : nestedView.getColumns()) {
+                // The type of a table's whole row follows the table.
+                types.add(
+                        containsRecord(column.type())
+                                ? plan.getColumns().get(types.size()).type()
+                                : column.type());
+            }
+            return views.getLast().getLiteralBinder().bindPlan(QueryAnalyzer.coerceOutputs(viewScope, plan, types));
         } catch (NyalaException exception) {
             // Drops the position, which refers to the view's text.
             throw new NyalaException(exception.getSqlState(), exception.getMessage(), exception)
                     .withHint(exception.getHint());
         }
+    }
+
+    private static boolean containsRecord(DataType type) {
+        return type.kind() == TypeKind.RECORD || type.children().stream().anyMatch(RelationResolver::containsRecord);
     }
 }

@@ -8,7 +8,6 @@ import io.nyala.function.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
-import io.nyala.metadata.ViewMetadata;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
 import java.util.List;
@@ -23,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 record Scope(
         StatementState state,
-        List<ViewMetadata> views,
+        List<ViewExpansion> views,
         @Nullable Scope parent,
         Namespace namespace,
         Clause clause,
         SelectCalls calls,
         Map<String, CommonTableBinding> commonTables) {
-    static Scope createRoot(StatementState state, List<ViewMetadata> views) {
+    static Scope createRoot(StatementState state, List<ViewExpansion> views) {
         return new Scope(state, views, null, Namespace.EMPTY, Clause.CONSTANT, new SelectCalls(), Map.of());
     }
 
@@ -55,6 +54,12 @@ record Scope(
             }
         }
         return null;
+    }
+
+    /** Returns the source map if the text being analyzed is that of the view being printed. */
+    @Nullable
+    SourceMap findSourceMap() {
+        return views.size() == 1 ? state.getSourceMap() : null;
     }
 
     boolean hasOuterColumns() {
@@ -85,7 +90,10 @@ record Scope(
             throw Errors.createError(
                     SqlState.INVALID_COLUMN_REFERENCE, position, description + " must not contain variables");
         }
-        return ConstantFolder.evaluateConstant(expression, state.getContext().evaluationContext());
+        LiteralBinder binder =
+                views.isEmpty() ? state.getLiteralBinder() : views.getLast().getLiteralBinder();
+        return ConstantFolder.evaluateConstant(
+                binder.bindExpression(expression), state.getContext().evaluationContext());
     }
 
     /** Gives the type text to an expression that has no type. */

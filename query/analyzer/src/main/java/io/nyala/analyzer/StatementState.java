@@ -8,6 +8,7 @@ import io.nyala.analyzer.QueryPlan.OutputColumn;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.ViewDefinition.Dependency;
+import io.nyala.plan.ColumnAllocator;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What the analysis of one statement accumulates across all its query levels. */
 final class StatementState {
@@ -25,14 +27,52 @@ final class StatementState {
     private final Set<Long> tableIds = new LinkedHashSet<>();
     private final boolean hasRowMarkers;
 
+    private final LiteralBinder literalBinder;
+    private boolean checksPrivileges = true;
+    private @Nullable SourceMap sourceMap;
     private boolean needsRowMarkers;
     private int relationCount;
     private int workTableCount;
 
-    StatementState(AnalysisContext context, ParameterTypes parameters, boolean hasRowMarkers) {
+    StatementState(
+            AnalysisContext context, ParameterTypes parameters, boolean hasRowMarkers, LiteralBinder literalBinder) {
         this.hasRowMarkers = hasRowMarkers;
         this.context = context;
         this.parameters = parameters;
+        this.literalBinder = literalBinder;
+    }
+
+    /** Returns the state of an analysis whose plan is only compared. It checks no privilege, and numbers columns from 0. */
+    static StatementState createForPrinting(AnalysisContext context, @Nullable SourceMap sourceMap) {
+        StatementState state = new StatementState(
+                new AnalysisContext(
+                        context.snapshot(),
+                        context.searchPath(),
+                        context.userName(),
+                        context.virtualTables(),
+                        context.evaluationContext(),
+                        Parameters.NONE,
+                        new ColumnAllocator()),
+                new ParameterTypes(Parameters.NONE),
+                false,
+                LiteralBinder.NONE);
+        state.checksPrivileges = false;
+        state.sourceMap = sourceMap;
+        return state;
+    }
+
+    boolean checksPrivileges() {
+        return checksPrivileges;
+    }
+
+    @Nullable
+    SourceMap getSourceMap() {
+        return sourceMap;
+    }
+
+    /** Returns the binder of the literals in the statement's own text. */
+    LiteralBinder getLiteralBinder() {
+        return literalBinder;
     }
 
     AnalysisContext getContext() {
@@ -102,6 +142,6 @@ final class StatementState {
         List<Dependency> dependencies = new ArrayList<>();
         columnIdsByRelationId.forEach(
                 (relationId, columnIds) -> dependencies.add(new Dependency(relationId, List.copyOf(columnIds))));
-        return new AnalyzedQuery(plan.root(), columns, dependencies, tableIds);
+        return new AnalyzedQuery(literalBinder.bindPlan(plan.root()), columns, dependencies, tableIds);
     }
 }

@@ -38,6 +38,7 @@ import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanTraversal;
 import java.util.HashSet;
@@ -132,7 +133,7 @@ public final class QueryPlanner {
             applyRule(OptionalRule.SIMPLIFY_EXPRESSIONS, simplifyExpressions);
             applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
         }
-        if (containsNode(Join.class)) {
+        if (containsNode(Join.class) || containsNode(SecurityBarrier.class)) {
             applyRule(OptionalRule.PUSH_PREDICATES, new SimplifyOuterJoins(evaluationContext)::rewritePlan);
             applyRule(OptionalRule.PUSH_PREDICATES, pushPredicates);
             if (context.isEnabled(OptionalRule.PUSH_PREDICATES)) {

@@ -204,6 +204,13 @@ public sealed interface PlanNode {
      */
     record RankFilter(PlanNode input, List<Column> partitionBy, SortKey key, int maxRank) implements Unary {}
 
+    /**
+     * Emits its input, the rows of a view whose reader cannot read the view's relations. No expression from above that
+     * can fail may be evaluated below this node, where it would see the rows that the view excludes. Fragmentation
+     * removes it.
+     */
+    record SecurityBarrier(PlanNode input, String viewName) implements Unary {}
+
     record Sort(PlanNode input, List<SortKey> keys) implements Unary {}
 
     record TopN(PlanNode input, List<SortKey> keys, long rowCount) implements Unary {}

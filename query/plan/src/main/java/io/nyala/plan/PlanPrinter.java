@@ -47,6 +47,13 @@ public final class PlanPrinter {
         return printer.lines;
     }
 
+    /** Formats a plan that has no fragments. */
+    public static List<String> formatTree(PlanNode root) {
+        PlanPrinter printer = new PlanPrinter();
+        printer.appendTree(root, "", _ -> "");
+        return printer.lines;
+    }
+
     public static String formatFragment(Fragment fragment) {
         String placement = switch (fragment.placement()) {
             case COORDINATOR -> "coordinator";
@@ -93,6 +100,7 @@ public final class PlanPrinter {
             case PlanNode.RankFilter filter ->
                 "Rank Filter " + filter.maxRank() + " by " + formatSortKeys(List.of(filter.key())) + " per"
                         + formatColumns(filter.partitionBy());
+            case PlanNode.SecurityBarrier barrier -> "Security Barrier " + barrier.viewName();
             case PlanNode.Sort sort -> "Sort by " + formatSortKeys(sort.keys());
             case PlanNode.TopN topN -> "Top " + topN.rowCount() + " by " + formatSortKeys(topN.keys());
             case PlanNode.Limit limit ->

@@ -127,6 +127,8 @@ final class PlanWriter extends ExpressionWriter {
                 writeSortKeys(List.of(filter.key()));
                 output.writeUInt32NoTag(filter.maxRank());
             }
+            case PlanNode.SecurityBarrier _ ->
+                throw new IllegalArgumentException("a SecurityBarrier cannot be part of a fragment");
             case PlanNode.Sort sort -> {
                 writeHeader(NodeTag.SORT, node);
                 writeSortKeys(sort.keys());

@@ -84,7 +84,7 @@ final class ColumnEditor {
     void renameColumn(Change.RenameColumn change) {
         Column column = requireColumn(definition.columns(), change.columnId(), table);
         checkNameIsFree(change.newName());
-        new RelationEditor(state).checkNoDependentView(table, column.id(), "rename " + describeColumn(column));
+        new RelationEditor(state).checkRenamable(table, column.id(), "rename " + describeColumn(column));
         replaceColumn(new Column(column.id(), change.newName(), column.type(), column.notNull()));
     }
 

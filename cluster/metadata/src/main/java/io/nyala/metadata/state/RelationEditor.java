@@ -30,7 +30,7 @@ record RelationEditor(MetadataState state) {
     void renameSchema(Change.RenameSchema change) {
         Schema schema = state.requireSchema(change.schemaId());
         checkSchemaNameIsFree(change.newName());
-        findRelations(schema).forEach(relation -> checkNoDependentView(relation, 0, "rename schema " + schema.name()));
+        findRelations(schema).forEach(relation -> checkRenamable(relation, 0, "rename schema " + schema.name()));
         state.schemaIdsByName = state.schemaIdsByName.minus(schema.name());
         state.putSchema(new Schema(schema.id(), change.newName(), schema.ownerId()));
     }
@@ -104,7 +104,7 @@ record RelationEditor(MetadataState state) {
     void renameRelation(Change.RenameRelation change) {
         Relation relation = state.requireRelation(change.relationId());
         checkRelationNameIsFree(change.newSchemaId(), change.newName());
-        checkNoDependentView(relation, 0, "rename " + describeRelation(relation));
+        checkRenamable(relation, 0, "rename " + describeRelation(relation));
         state.removeRelation(relation);
         state.putRelation(copyRelation(relation, change.newSchemaId(), change.newName(), relation.getOwnerId()));
     }
@@ -122,7 +122,39 @@ record RelationEditor(MetadataState state) {
 
     /** Refuses action if a view names the column columnId of relation, or for columnId 0 the relation at all. */
     void checkNoDependentView(Relation relation, int columnId, String action) {
-        List<ViewMetadata> dependents = findDependentViews(relation, columnId);
+        refuseDependents(findDependentViews(relation, columnId), action);
+    }
+
+    /** Like checkNoDependentView, for only the views without bindings, which find relations and columns by name. */
+    void checkRenamable(Relation relation, int columnId, String action) {
+        refuseDependents(
+                findDependentViews(relation, columnId).stream()
+                        .filter(view -> !view.hasBindings())
+                        .toList(),
+                action);
+    }
+
+    void renameViewColumn(ViewMetadata view, Change.RenameColumn change) {
+        ViewDefinition definition = view.getDefinition();
+        Column renamed = ColumnEditor.requireColumn(definition.columns(), change.columnId(), view);
+        checkRenamable(view, renamed.id(), "rename column " + renamed.name() + " of view " + view.getName());
+        List<Column> columns = definition.columns().stream()
+                .map(column -> column.id() == renamed.id()
+                        ? new Column(column.id(), change.newName(), column.type(), column.notNull())
+                        : column)
+                .toList();
+        ColumnEditor.checkColumns(columns);
+        state.putRelation(new ViewMetadata(
+                view.getHeader(),
+                new ViewDefinition(
+                        definition.sqlText(),
+                        columns,
+                        definition.searchPath(),
+                        definition.dependencies(),
+                        definition.extensions())));
+    }
+
+    private static void refuseDependents(List<ViewMetadata> dependents, String action) {
         if (!dependents.isEmpty()) {
             throw new NyalaException(
                             SqlState.FEATURE_NOT_SUPPORTED,

@@ -4,18 +4,28 @@ import io.nyala.analyzer.Parameters;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StaleStatementException;
 import io.nyala.coordinator.client.StatementDescription;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.vector.DataType;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed statement that can be bound many times. It is planned anew, with the bound values, at each execution. */
+/**
+ * A parsed statement that can be bound many times. It is planned anew, with the bound values, at each execution. As in
+ * PostgreSQL, its literals keep the time zone and time of its preparation, and a change of search_path prepares it again.
+ */
 public final class PreparedStatement {
     private final @Nullable ParsedStatement parsed;
     private final List<DataType> declaredTypes;
     private @Nullable StatementDescription description;
+    private @Nullable Preparation preparation;
+
+    private record Preparation(String searchPath, ZoneId zone, long transactionStartMicros) {}
 
     /** @param parsed null for text without a statement */
     public PreparedStatement(@Nullable ParsedStatement parsed, List<DataType> leadingTypes) {
@@ -32,6 +42,7 @@ public final class PreparedStatement {
 
     /** Analyzes the statement only if a type has to be inferred. */
     public List<DataType> getParameterTypes(Session session) {
+        getPreparation(session);
         return declaredTypes.contains(DataType.UNKNOWN)
                 ? getDescription(session).parameterTypes()
                 : declaredTypes;
@@ -39,6 +50,7 @@ public final class PreparedStatement {
 
     /** Analyzes the statement on the first call. Later executions must return the same columns. */
     public StatementDescription getDescription(Session session) {
+        getPreparation(session);
         if (description == null) {
             description = describeStatement(session);
         }
@@ -51,6 +63,31 @@ public final class PreparedStatement {
         if (expectedColumns != null && !getSignature(expectedColumns).equals(getSignature(columns))) {
             throw new StaleStatementException();
         }
+    }
+
+    /** Returns the context in which the literals are read, or null if that is executionContext. */
+    @Nullable
+    EvaluationContext findPreparationContext(Session session, EvaluationContext executionContext) {
+        Preparation current = getPreparation(session);
+        return current.zone.equals(executionContext.zone())
+                        && current.transactionStartMicros == executionContext.transactionStartMicros()
+                ? null
+                : new EvaluationContext(
+                        current.zone,
+                        current.transactionStartMicros,
+                        current.transactionStartMicros,
+                        SessionFunctions.UNAVAILABLE);
+    }
+
+    private Preparation getPreparation(Session session) {
+        String searchPath = session.getSettings().getValue(Setting.SEARCH_PATH);
+        if (preparation == null || !preparation.searchPath.equals(searchPath)) {
+            preparation = new Preparation(
+                    searchPath,
+                    session.getSettings().getZone(),
+                    session.getTransaction().getStartMicros());
+        }
+        return preparation;
     }
 
     private StatementDescription describeStatement(Session session) {

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Role;
 import java.util.Optional;
 
@@ -8,7 +9,21 @@ import java.util.Optional;
 final class Revocations {
     private Revocations() {}
 
-    /** Objects that have been dropped are ignored: they can still be read, and a write to them cannot commit. */
+    /**
+     * Returns false if roleId could read relationId in earlier and cannot in later. The grants of a dropped relation are
+     * gone, so a revocation before the drop cannot be ruled out, and only its owner and superusers can still read it.
+     */
+    static boolean isReadable(int roleId, int relationId, MetadataSnapshot earlier, MetadataSnapshot later) {
+        return earlier.findRelation(relationId).isEmpty()
+                || !earlier.hasPrivilege(roleId, relationId, Privilege.SELECT)
+                || (later.findRelation(relationId).isPresent()
+                        ? later.hasPrivilege(roleId, relationId, Privilege.SELECT)
+                        : later.hasRole(
+                                roleId,
+                                earlier.findRelation(relationId).orElseThrow().getOwnerId()));
+    }
+
+    /** Ignores dropped objects: isReadable covers a read of them, and a write to them cannot commit. */
     static boolean hasLostPrivilege(int roleId, MetadataSnapshot earlier, MetadataSnapshot later) {
         if (later.findRole(roleId).filter(Role::superuser).isPresent()) {
             return false;

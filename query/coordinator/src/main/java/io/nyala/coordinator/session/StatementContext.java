@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import io.nyala.analyzer.AnalysisContext;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.Parameters;
+import io.nyala.analyzer.RevocationCheck;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.QueryRequest;
@@ -21,10 +22,12 @@ import io.nyala.metadata.TableMetadata;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.QueryPlanner;
+import io.nyala.optimizer.SecurityBarriers;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.DataType;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,18 +41,26 @@ import org.jspecify.annotations.Nullable;
 /** One execution of a statement: its snapshot, its planning, and its entry in the query history. */
 public final class StatementContext {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
+    private static final String DATA_EXCEPTION_CLASS = "22";
 
     private final Session session;
     private final String text;
     private final Parameters parameters;
 
+    private final @Nullable PreparedStatement prepared;
+    private RevocationCheck revocationCheck = RevocationCheck.NONE;
     private @Nullable Scope scope;
     private @Nullable TrackedQuery trackedQuery;
 
     /** A plan with the scope that it was made in. */
-    public record Plan(Scope scope, PlannedQuery query) {}
+    public record Plan(Scope scope, PlannedQuery query, PlanNode analyzedRoot) {}
 
     StatementContext(Session session, String text, Parameters parameters) {
+        this(session, text, parameters, null);
+    }
+
+    StatementContext(Session session, String text, Parameters parameters, @Nullable PreparedStatement prepared) {
+        this.prepared = prepared;
         this.session = session;
         this.text = text;
         this.parameters = parameters;
@@ -77,8 +88,8 @@ public final class StatementContext {
     }
 
     /** Returns a context for the statement that EXECUTE names. */
-    public StatementContext withParameters(Parameters newParameters) {
-        StatementContext context = new StatementContext(session, text, newParameters);
+    public StatementContext withStatement(PreparedStatement statement, Parameters newParameters) {
+        StatementContext context = new StatementContext(session, text, newParameters, statement);
         context.trackedQuery = isDescribing() ? null : getTrackedQuery();
         return context;
     }
@@ -109,8 +120,10 @@ public final class StatementContext {
                 session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
         MetadataSnapshot pinnedSnapshot = getTransaction().getPinnedSnapshot();
         if (pinnedSnapshot != null) {
-            session.checkPrivilegesUnchanged(
-                    pinnedSnapshot, session.getCancellation().awaitResult(fence));
+            MetadataSnapshot currentSnapshot = session.getCancellation().awaitResult(fence);
+            session.checkPrivilegesUnchanged(pinnedSnapshot, currentSnapshot);
+            revocationCheck =
+                    (roleId, relationId) -> Revocations.isReadable(roleId, relationId, pinnedSnapshot, currentSnapshot);
             fence = CompletableFuture.completedFuture(pinnedSnapshot);
         }
         updateInfo(_ -> {});
@@ -140,8 +153,12 @@ public final class StatementContext {
     }
 
     public Plan createPlan(Scope planScope, PlanNode root, List<Expression.Column> resultColumns) {
+        return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, createPlanningContext(planScope)), root);
+    }
+
+    public PlanningContext createPlanningContext(Scope planScope) {
         Services services = session.getServices();
-        PlanningContext planningContext = new PlanningContext(
+        return new PlanningContext(
                 planScope.getSnapshot(),
                 planScope.evaluationContext(),
                 planScope.columnAllocator(),
@@ -149,7 +166,6 @@ public final class StatementContext {
                         1, services.membership().getView().getAvailableWorkers().size()),
                 services.queryMemoryBytes(),
                 session.getSettings().getDisabledRules());
-        return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, planningContext));
     }
 
     public RunOptions getRunOptions(boolean isRetryable, boolean isProfiled) {
@@ -171,9 +187,27 @@ public final class StatementContext {
                 plan.scope().evaluationContext(),
                 options,
                 session.getCatalogCalls().createWriteOpener());
-        return session.getCancellation()
-                .runCancellable(
-                        query::cancelQuery, () -> session.getServices().runner().runQuery(request, query));
+        try {
+            return session.getCancellation()
+                    .runCancellable(
+                            query::cancelQuery,
+                            () -> session.getServices().runner().runQuery(request, query));
+        } catch (NyalaException e) {
+            throw redactError(e, plan);
+        }
+    }
+
+    /** Removes the message of a data exception that may quote a row which a view hides from the user. */
+    private static NyalaException redactError(NyalaException error, Plan plan) {
+        SqlState sqlState = error.getSqlState();
+        if (!sqlState.getCode().startsWith(DATA_EXCEPTION_CLASS)
+                || sqlState == SqlState.DIVISION_BY_ZERO
+                || !SecurityBarriers.canQuoteExcludedRows(plan.analyzedRoot())) {
+            return error;
+        }
+        return new NyalaException(
+                        sqlState, sqlState.name().toLowerCase(Locale.ROOT).replace('_', ' '))
+                .withHint("The value is not shown, because it may belong to a row that a view excludes.");
     }
 
     /** Waits for future, and cancels it if the statement is cancelled. */
@@ -199,7 +233,10 @@ public final class StatementContext {
     /** Validates changes and adds them to the transaction. A later getScope includes them. */
     public void addChanges(List<? extends Change> changes) {
         MetadataSnapshot snapshot = scope != null ? scope.committedSnapshot() : getUnfencedSnapshot();
-        getTransaction().addChanges(snapshot, changes);
+        getTransaction()
+                .addChanges(
+                        snapshot,
+                        UnboundViews.bindBeforeRenames(() -> getTransaction().applyChanges(snapshot), changes));
         if (scope != null) {
             scope = createScope(snapshot);
         }
@@ -300,7 +337,9 @@ public final class StatementContext {
                 catalog,
                 evaluationContext,
                 parameters,
-                allocator));
+                allocator,
+                prepared == null ? null : prepared.findPreparationContext(session, evaluationContext),
+                revocationCheck));
         return new Scope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
     }
 

@@ -110,7 +110,7 @@ public final class StatementPortal implements Portal {
         if (execution == null) {
             ParsedStatement parsed = requireNonNull(prepared.getParsedStatement());
             session.beginStatement(parsed.statement());
-            StatementContext context = new StatementContext(session, redactText(parsed), parameters);
+            StatementContext context = new StatementContext(session, redactText(parsed), parameters, prepared);
             Command command = session.createCommand(parsed.statement());
             columns = runStep(context, () -> command.describeColumns(context).map(this::checkColumns));
             execution = new Execution(command, context);

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.statement;
 
 import io.nyala.analyzer.AnalyzedQuery;
+import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -11,6 +12,8 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.Extension;
+import io.nyala.metadata.Extensions;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.ViewDefinition;
@@ -28,12 +31,15 @@ record CreateViewCommand(Statement.CreateView create) implements Command {
         Scope scope = context.getScope();
         CatalogView catalog = scope.catalog();
         Schema schema = catalog.getCreationSchema(create.name());
-        AnalyzedQuery query = scope.analyzer().analyzeQuery(create.query());
+        Analyzer.AnalyzedView view = scope.analyzer().analyzeView(create.query());
+        AnalyzedQuery query = view.query();
         ViewDefinition definition = new ViewDefinition(
                 create.queryText(),
                 Definitions.deriveColumns(query, create.columnNames()),
                 catalog.getSearchPath(),
-                query.dependencies());
+                query.dependencies(),
+                Extensions.EMPTY.withValue(
+                        Extension.VIEW_RESOLVED_QUERY, view.bindings().toBytes()));
         Relation existing = scope.getSnapshot()
                 .findRelation(schema.id(), create.name().getName())
                 .orElse(null);

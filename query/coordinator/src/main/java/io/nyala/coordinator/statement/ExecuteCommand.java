@@ -49,7 +49,8 @@ final class ExecuteCommand implements Explainable {
         List<Literal> values =
                 context.planWithoutFlush(scope -> evaluateArguments(scope, description.parameterTypes()));
         bound = new Bound(
-                Commands.createCommand(parsed.statement()), context.withParameters(new Parameters.Bound(values)));
+                Commands.createCommand(parsed.statement()),
+                context.withStatement(prepared, new Parameters.Bound(values)));
         Optional<List<ResultColumn>> columns = bound.command().describeColumns(bound.context());
         columns.ifPresent(prepared::checkColumns);
         return columns;

@@ -8,7 +8,7 @@ import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.SecurityBarriers;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.vector.DataType;
@@ -48,11 +48,18 @@ final class ExplainCommand implements Command {
 
     @Override
     public CommandResult execute(StatementContext context) {
-        PlannedQuery query = explained.getPlan(context).query();
-        List<String> lines = new ArrayList<>(
-                PlanPrinter.formatPlan(query.plan(), isAnalyze ? explained.runProfiled(context) : query));
-        if (isAnalyze) {
-            lines.addAll(formatPhases(context.getTrackedQuery().getInfo()));
+        StatementContext.Plan plan = explained.getPlan(context);
+        PlanPrinter.Annotations annotations = isAnalyze ? explained.runProfiled(context) : plan.query();
+        List<String> lines = new ArrayList<>();
+        if (SecurityBarriers.containsBarrier(plan.analyzedRoot())) {
+            lines.addAll(
+                    SecurityBarriers.explainPlan(plan.analyzedRoot(), context.createPlanningContext(plan.scope())));
+            lines.add("Fragments, estimates and measurements are not shown: they depend on rows that a view excludes");
+        } else {
+            lines.addAll(PlanPrinter.formatPlan(plan.query().plan(), annotations));
+            if (isAnalyze) {
+                lines.addAll(formatPhases(context.getTrackedQuery().getInfo()));
+            }
         }
         return CommandResult.ofRows(
                 "EXPLAIN", COLUMNS, lines.stream().map(List::of).toList());

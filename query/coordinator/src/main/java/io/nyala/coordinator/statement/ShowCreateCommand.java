@@ -4,6 +4,7 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogRelation;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Column;
@@ -33,7 +34,7 @@ record ShowCreateCommand(Statement.ShowCreate show) implements Command {
         String statement = switch (relation) {
             case ViewMetadata view ->
                 "CREATE VIEW " + name + " " + formatNames(view.getColumns()) + " AS\n"
-                        + view.getDefinition().sqlText();
+                        + CatalogRelation.of(catalog.getSnapshot(), view).formatViewQuery(catalog);
             case TableMetadata table ->
                 "CREATE TABLE " + name
                         + table.getColumns().stream()

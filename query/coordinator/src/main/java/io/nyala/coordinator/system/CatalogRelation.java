@@ -1,5 +1,9 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.analyzer.AnalysisContext;
+import io.nyala.analyzer.Parameters;
+import io.nyala.analyzer.ViewPrinter;
+import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Relation;
@@ -7,8 +11,14 @@ import io.nyala.metadata.Schema;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.TableStatistics;
 import io.nyala.metadata.ViewMetadata;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.VirtualTable;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +36,7 @@ public record CatalogRelation(
         @Nullable Relation stored) {
     record Attribute(CatalogRelation relation, Column column) {}
 
-    static CatalogRelation of(MetadataSnapshot snapshot, Relation relation) {
+    public static CatalogRelation of(MetadataSnapshot snapshot, Relation relation) {
         return new CatalogRelation(
                 relation.getId(),
                 snapshot.findSchema(relation.getSchemaId()).orElseThrow(),
@@ -48,12 +58,38 @@ public record CatalogRelation(
         return stored instanceof TableMetadata table ? table.getStatistics() : new TableStatistics(0, 0, 0, Map.of());
     }
 
-    @Nullable
-    String getViewText() {
-        return stored instanceof ViewMetadata view ? view.getDefinition().sqlText() : null;
+    /** Returns the query of a view as the session of catalog would write it, and null for a table. */
+    public @Nullable String formatViewQuery(CatalogView catalog) {
+        if (!(stored instanceof ViewMetadata view)) {
+            return null;
+        }
+        Map<List<String>, Optional<VirtualTable>> virtualTables = new HashMap<>();
+        AnalysisContext context = new AnalysisContext(
+                catalog.getSnapshot(),
+                catalog.getSearchPath(),
+                catalog.getRole().name(),
+                (schemaName, tableName) -> virtualTables
+                        .computeIfAbsent(
+                                List.of(schemaName, tableName),
+                                _ -> Optional.ofNullable(catalog.findTable(schemaName, tableName)))
+                        .orElse(null),
+                new EvaluationContext(
+                        catalog.getEnvironment().settings().getZone(),
+                        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+                        0,
+                        catalog),
+                Parameters.NONE,
+                new ColumnAllocator());
+        return ViewPrinter.formatQuery(
+                context, relation -> catalog.isVisible(of(catalog.getSnapshot(), relation)), view);
     }
 
     Stream<Attribute> streamAttributes() {
         return columns.stream().map(column -> new Attribute(this, column));
+    }
+
+    @Nullable
+    String getViewText() {
+        return stored instanceof ViewMetadata view ? view.getDefinition().sqlText() : null;
     }
 }

@@ -93,7 +93,7 @@ final class InformationSchemaTables {
                                 (catalog, restrictions) ->
                                         streamRelations(catalog, restrictions).filter(relation -> !relation.isTable())),
                         relation -> relation)
-                .addColumns("view_definition varchar", CatalogRelation::getViewText)
+                .addLookups("view_definition varchar", (catalog, relation) -> relation.formatViewQuery(catalog))
                 .addConstants("check_option varchar", "NONE")
                 .addConstants(
                         "is_updatable is_insertable_into is_trigger_updatable is_trigger_deletable is_trigger_insertable_into varchar",

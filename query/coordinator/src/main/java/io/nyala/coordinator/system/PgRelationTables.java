@@ -189,7 +189,7 @@ final class PgRelationTables {
     private static SystemTable<CatalogRelation> defineViewsView() {
         return defineRelationList("pg_views", "viewname", relation -> !relation.isTable())
                 .addLookups("viewowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
-                .addColumns("definition text", CatalogRelation::getViewText);
+                .addLookups("definition text", (catalog, relation) -> relation.formatViewQuery(catalog));
     }
 
     private static SystemTable<CatalogRelation> defineTableStatistics(String tableName) {

@@ -90,7 +90,8 @@ public final class PipelineCompiler {
                         recursionScope.getWorkTable(node.workTableId()).createSourceFactory(),
                         createContext(node),
                         node.outputs());
-            case PlanNode.DependentJoin _ -> throw new IllegalArgumentException("a DependentJoin cannot be executed");
+            case PlanNode.DependentJoin _, PlanNode.SecurityBarrier _ ->
+                throw new IllegalArgumentException("a " + planNode.getClass().getSimpleName() + " cannot be executed");
         };
     }
 

@@ -25,6 +25,7 @@ import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
@@ -199,7 +200,7 @@ public final class CardinalityEstimator {
             case TopN topN -> rowCount = Math.min(rowCount, (double) topN.rowCount());
             case Limit limit -> rowCount = Math.min(rowCount, (double) limit.rowCount());
             case TableWrite _ -> rowCount = 1;
-            case Sort _ -> {}
+            case Sort _, SecurityBarrier _ -> {}
         }
         return rowCount;
     }

@@ -8,6 +8,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Window;
@@ -51,7 +52,7 @@ public final class PlanCost {
                 costModel.estimateAggregate(
                         estimator.estimateNode(aggregate.input()), Estimate.estimateRowBytes(aggregate.keys()), output);
             case Window _, Sort _ -> costModel.estimateSort(output);
-            case Project _, Filter _ -> 0;
+            case Project _, Filter _, SecurityBarrier _ -> 0;
             default -> costModel.estimateOutput(output);
         };
     }

@@ -26,6 +26,7 @@ import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
@@ -112,6 +113,7 @@ public final class Fragmenter {
             case Unary unary
             when NodeExpressions.containsExpression(unary, FunctionRegistry::requiresCoordinator) ->
                 gatherPlan(unary.input()).addOperator(unary);
+            case SecurityBarrier barrier -> distributePlan(barrier.input(), preference);
             case Project project -> distributeProject(project, preference);
             case Unary unary -> distributeUnary(unary, preference.keys);
             case Join join -> joinDistributor.distributeJoin(join);
@@ -174,7 +176,8 @@ public final class Fragmenter {
             case TableWrite write -> distributeWriteInput(write).addOperator(write);
             case Filter _, RankFilter _ ->
                 distributeForKeys(node.input(), preferredKeys).addOperator(node);
-            case Unnest _, Project _ -> distributePlan(node.input()).addOperator(node);
+            case Unnest _, Project _, SecurityBarrier _ ->
+                distributePlan(node.input()).addOperator(node);
         };
     }
 

@@ -15,6 +15,7 @@ import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
@@ -173,6 +174,9 @@ final class JoinDistributor {
     }
 
     private PlanNode replicatePlan(PlanNode root) {
+        if (root instanceof SecurityBarrier barrier) {
+            return replicatePlan(barrier.input());
+        }
         PlanNode node = root instanceof TableScan scan
                 ? builder.createScan(scan, true, Long.MAX_VALUE).node()
                 : PlanTraversal.rewriteInputs(root, this::replicatePlan);

@@ -11,6 +11,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.UnionAll;
@@ -44,6 +45,8 @@ public final class PushLimits {
                 PlanNode topN = pushTopN(sort.input(), sort.keys(), readCount);
                 yield limit.offset() == 0 ? topN : PlanTraversal.replaceInput(limit, topN);
             }
+            case SecurityBarrier barrier ->
+                PlanTraversal.replaceInput(barrier, new Limit(barrier.input(), limit.offset(), limit.rowCount()));
             case UnionAll union ->
                 PlanTraversal.replaceInput(
                         limit, PlanTraversal.rewriteInputs(union, input -> new Limit(input, 0, readCount)));
@@ -67,6 +70,9 @@ public final class PushLimits {
                                 key.isNullsFirst()));
                 return PlanTraversal.replaceInput(project, pushTopN(project.input(), inputKeys, rowCount));
             }
+        }
+        if (input instanceof SecurityBarrier barrier) {
+            return PlanTraversal.replaceInput(barrier, pushTopN(barrier.input(), keys, rowCount));
         }
         if (input instanceof Join join
                 && keepsEveryLeftRow(join)

@@ -21,6 +21,7 @@ import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
@@ -55,6 +56,9 @@ public final class PushPredicates {
         return switch (node) {
             case Filter filter ->
                 pushMovable(filter.input(), concatenate(splitConjuncts(filter.condition()), conjuncts));
+            // InferPredicates copies the conjuncts that cannot fail to the scans below.
+            case SecurityBarrier barrier ->
+                Plans.addFilter(PlanTraversal.replaceInput(barrier, rewritePlan(barrier.input())), conjuncts);
             case Unary unary -> pushThroughUnary(unary, conjuncts);
             case TableScan scan -> pushIntoScan(scan, conjuncts);
             case VirtualScan scan ->

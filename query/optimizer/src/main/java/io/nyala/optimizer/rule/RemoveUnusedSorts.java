@@ -4,6 +4,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableWrite;
 import io.nyala.plan.PlanNode.Unnest;
@@ -22,7 +23,7 @@ public final class RemoveUnusedSorts {
             return rewriteNode(sort.input(), false);
         }
         boolean usesInputOrder = switch (node) {
-            case Filter _, Project _, Unnest _ -> isOrderUsed;
+            case Filter _, Project _, Unnest _, SecurityBarrier _ -> isOrderUsed;
             case Limit _, TableWrite _ -> true;
             default -> false;
         };

@@ -21,6 +21,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.TopN;
@@ -50,7 +51,7 @@ final class RowFacts {
                 addPlan(project.input());
             }
             case Aggregate aggregate when !aggregate.keys().isEmpty() -> addPlan(aggregate.input());
-            case Sort _, TopN _, Limit _, Window _, Unnest _ -> addPlan(((Unary) node).input());
+            case Sort _, TopN _, Limit _, Window _, Unnest _, SecurityBarrier _ -> addPlan(((Unary) node).input());
             case Join join
             when Plans.isLeftDriven(join.kind()) -> {
                 addPlan(join.left());

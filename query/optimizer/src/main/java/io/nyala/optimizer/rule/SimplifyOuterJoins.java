@@ -16,6 +16,7 @@ import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.Unnest;
@@ -53,7 +54,7 @@ public final class SimplifyOuterJoins {
             }
             case Aggregate aggregate ->
                 rewriteInput(aggregate, new HashSet<>(Plans.filterList(aggregate.keys(), rejected::contains)));
-            case Sort _, Unnest _ -> rewriteInput((Unary) node, rejected);
+            case Sort _, Unnest _, SecurityBarrier _ -> rewriteInput((Unary) node, rejected);
             default -> PlanTraversal.rewriteInputs(node, this::rewritePlan);
         };
     }

@@ -18,6 +18,7 @@ import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanTraversal;
@@ -55,6 +56,8 @@ final class DeterministicSuperset {
                 join.kind() == JoinKind.INNER
                         ? buildInnerJoin(join, columns)
                         : buildOuterJoin(join, List.copyOf(columns));
+            // Its input without the operators that select rows would have rows that the reader must not see.
+            case SecurityBarrier _ -> throw createUnsupportedError();
             // These emit rows that their input lacks.
             case Expand _ -> throw createUnsupportedError();
             case Aggregate aggregate when aggregate.keys().isEmpty() -> throw createUnsupportedError();

@@ -21,6 +21,7 @@ import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Sort;
@@ -135,7 +136,7 @@ public final class ColumnRenamer {
     private PlanNode renameUnary(Unary node) {
         PlanNode input = node.input();
         return switch (node) {
-            case Filter _, Limit _ -> node;
+            case Filter _, Limit _, SecurityBarrier _ -> node;
             case Project project -> new Project(input, renameColumns(project.outputs()), project.expressions());
             case Unnest unnest ->
                 new Unnest(

@@ -19,6 +19,7 @@ import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.RecursiveUnion;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.Unary;
@@ -80,7 +81,8 @@ public final class PlanProperties {
             }
             case Limit limit when limit.rowCount() <= 1 -> true;
             case TopN topN when topN.rowCount() <= 1 -> true;
-            case Filter _, Sort _, Window _, Limit _, TopN _ -> isUniqueOn(((Unary) node).input(), columns);
+            case Filter _, Sort _, Window _, Limit _, TopN _, SecurityBarrier _ ->
+                isUniqueOn(((Unary) node).input(), columns);
             case Join join ->
                 switch (join.kind()) {
                     case SEMI, ANTI, MARK, SINGLE -> isUniqueOn(join.left(), columns);

@@ -6,6 +6,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.Unary;
@@ -24,7 +25,7 @@ public record RowOrder(PlanNode node, List<SortKey> keys) {
         return switch (node) {
             case Sort sort -> new RowOrder(node, sort.keys());
             case TopN topN -> new RowOrder(node, topN.keys());
-            case Filter _, Limit _ -> {
+            case Filter _, Limit _, SecurityBarrier _ -> {
                 RowOrder order = exposeOrder(((Unary) node).input());
                 yield new RowOrder(PlanTraversal.replaceInput((Unary) node, order.node), order.keys);
             }

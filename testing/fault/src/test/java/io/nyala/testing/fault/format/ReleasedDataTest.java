@@ -75,6 +75,10 @@ class ReleasedDataTest {
             }
             assertThat(cluster.executeSql(2, "SELECT sum(id), sum(amount) FROM freight.renamed"))
                     .containsExactly(List.of("12", "50"));
+            cluster.executeSql(1, "ALTER TABLE freight.shipments RENAME weight_kg TO mass");
+            cluster.executeSql(1, "ALTER TABLE freight.shipments RENAME TO parcels");
+            assertThat(cluster.executeSql(2, "SELECT count(weight_kg) FROM freight.heavy"))
+                    .containsExactly(List.of("5"));
             assertThat(cluster.readLog("catalog-1").contains("recovering from that worker"))
                     .as("whether the catalog needed the workers, as it would if its log had replayed differently")
                     .isEqualTo(source == MetadataSource.WORKERS);

@@ -1,0 +1,272 @@
+package io.nyala.analyzer;
+
+import static io.nyala.function.text.SqlQuoting.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.analyzer.Namespace.Field;
+import io.nyala.analyzer.SourceMap.RelationUse;
+import io.nyala.common.NyalaException;
+import io.nyala.function.expression.Expression.Cast;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.text.SqlQuoting;
+import io.nyala.function.text.ValueText;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.ViewMetadata;
+import io.nyala.parser.SourceToken;
+import io.nyala.parser.SqlParser;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.ColumnReference;
+import io.nyala.parser.ast.SqlExpression.Star;
+import io.nyala.plan.ExpressionRewrites;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Formats the query of a view so that it has the view's meaning under the current names and in any time zone. It edits
+ * the stored text as little as possible, and analyzes each edited text to check that it gives the view's plan.
+ */
+public final class ViewPrinter {
+    private enum Style {
+        /** Replaces names where they are written. */
+        RENAMED,
+        /** Also lists the columns of each asterisk. */
+        EXPANDED,
+        /** Replaces each relation by a subquery with the columns that the text knows. No name can conflict. */
+        WRAPPED
+    }
+
+    /** Replaces the text up to endIndex. */
+    private record Edit(int endIndex, String replacement) {}
+
+    private final AnalysisContext context;
+    private final Predicate<Relation> isVisible;
+    private final ViewExpansion expansion;
+    private final SourceMap sourceMap = new SourceMap();
+    private final String text;
+    private final Query query;
+    private final List<SourceToken> tokens;
+    private final Map<Integer, Integer> tokenIndexesByPosition = new HashMap<>();
+    private final Map<Integer, Edit> editsByStartIndex = new TreeMap<>();
+
+    private ViewPrinter(AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view) {
+        this.context = context;
+        this.isVisible = isVisible;
+        this.expansion = new ViewExpansion(view, context);
+        this.text = view.getDefinition().sqlText();
+        this.query = SqlParser.parseQuery(text);
+        this.tokens = SourceToken.listTokens(text);
+        for (int index = 0; index < tokens.size(); index++) {
+            tokenIndexesByPosition.put(tokens.get(index).position(), index);
+        }
+    }
+
+    /**
+     * Checks no privilege, because definitions are public.
+     *
+     * @param context must return the same object for each lookup of one virtual table
+     * @param isVisible whether the unqualified name of a relation resolves to it under the search path of context
+     */
+    public static String formatQuery(AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view) {
+        return new ViewPrinter(context, isVisible, view).formatQuery();
+    }
+
+    private String formatQuery() {
+        QueryPlan expected;
+        try {
+            expected = analyzeQuery(query, List.of(expansion));
+        } catch (NyalaException _) {
+            // A view that can no longer be analyzed must not fail a listing of all views.
+            return text;
+        }
+        for (Style style : List.of(Style.RENAMED, Style.EXPANDED)) {
+            String candidate = editText(style);
+            if (hasPlan(candidate, expected)) {
+                return candidate;
+            }
+        }
+        return editText(Style.WRAPPED);
+    }
+
+    private QueryPlan analyzeQuery(Query syntax, List<ViewExpansion> views) {
+        StatementState state = StatementState.createForPrinting(context, views.isEmpty() ? null : sourceMap);
+        QueryPlan plan = QueryAnalyzer.analyzeQuery(Scope.createRoot(state, views), syntax);
+        if (!views.isEmpty()) {
+            // The casts of set operations and VALUES lists are not part of any bound expression.
+            PlanTraversal.visitNodes(
+                    plan.root(),
+                    node -> ExpressionRewrites.rewriteExpressions(node, expression -> {
+                        sourceMap.findLiteralCasts(expression);
+                        return expression;
+                    }));
+        }
+        LiteralBinder binder = views.isEmpty()
+                ? LiteralBinder.createRecording(context.evaluationContext(), new HashMap<>())
+                : expansion.getLiteralBinder();
+        return new QueryPlan(binder.bindPlan(plan.root()), plan.outputs());
+    }
+
+    private boolean hasPlan(String candidate, QueryPlan expected) {
+        try {
+            QueryPlan plan = analyzeQuery(SqlParser.parseQuery(candidate), List.of());
+            return plan.getFields().equals(expected.getFields()) && plan.root().equals(expected.root());
+        } catch (NyalaException _) {
+            return false;
+        }
+    }
+
+    private String editText(Style style) {
+        editsByStartIndex.clear();
+        sourceMap.literalCasts.forEach(this::editLiteral);
+        sourceMap.relations.forEach(use -> editRelation(use, style));
+        sourceMap.columns.forEach((reference, field) -> editColumn(reference, field, style));
+        if (style != Style.RENAMED) {
+            sourceMap.stars.forEach((star, use) -> editStar(star, use, style));
+        }
+        StringBuilder result = new StringBuilder();
+        int copiedIndex = 0;
+        for (Map.Entry<Integer, Edit> edit : editsByStartIndex.entrySet()) {
+            result.append(text, copiedIndex, edit.getKey()).append(edit.getValue().replacement);
+            copiedIndex = edit.getValue().endIndex;
+        }
+        return result.append(text, copiedIndex, text.length()).toString();
+    }
+
+    private void editLiteral(int position, Cast cast) {
+        Literal literal = (Literal) expansion.getLiteralBinder().bindExpression(cast);
+        String value = ValueText.formatValue(cast.type(), requireNonNull(literal.value()), context.evaluationContext());
+        replaceTokens(getTokenIndex(position), 1, SqlQuoting.quoteLiteral(value));
+    }
+
+    private void editRelation(RelationUse use, Style style) {
+        QualifiedName written = use.syntax().name();
+        Relation relation = use.relation();
+        int firstIndex = getTokenIndex(written.position());
+        int tokenCount = 2 * written.parts().size() - 1;
+        String schemaName = context.snapshot().getSchemaName(relation);
+        String qualifiedName = quoteIdentifier(schemaName) + "." + quoteIdentifier(relation.getName());
+        if (style == Style.WRAPPED) {
+            String subquery = use.fields().stream()
+                    .map(field -> addAlias(quoteIdentifier(getCurrentName(field)), field))
+                    .collect(Collectors.joining(", ", "(SELECT ", " FROM " + qualifiedName + ")"));
+            String keyword = tokens.get(firstIndex - 1).syntax();
+            int keywordCount = keyword.equals("table") || keyword.equals("only") ? 1 : 0;
+            replaceTokens(
+                    firstIndex - keywordCount,
+                    tokenCount + keywordCount,
+                    (keyword.equals("table") ? "SELECT * FROM " : "")
+                            + subquery
+                            + (use.syntax().alias() == null ? " AS " + quoteIdentifier(written.getName()) : ""));
+        } else if (written.getQualifier() == null && isVisible.test(relation)) {
+            if (!written.getName().equals(relation.getName())) {
+                replaceTokens(firstIndex, tokenCount, quoteIdentifier(relation.getName()));
+            }
+        } else if (!schemaName.equals(written.getQualifier())
+                || !written.getName().equals(relation.getName())) {
+            replaceTokens(firstIndex, tokenCount, qualifiedName);
+        }
+    }
+
+    private void editColumn(ColumnReference reference, Field field, Style style) {
+        List<String> parts = reference.parts();
+        String qualifier = parts.size() > 1 ? parts.get(parts.size() - 2) : "";
+        String name = formatColumn(qualifier, field, style);
+        boolean isChanged = style == Style.WRAPPED
+                ? parts.size() > 2
+                : !getCurrentName(field).equals(field.name())
+                        || !getCurrentQualifier(qualifier).equals(qualifier)
+                        || parts.size() > 2;
+        if (isChanged) {
+            replaceTokens(
+                    getTokenIndex(reference.position()),
+                    2 * parts.size() - 1,
+                    style != Style.WRAPPED && isResultItem(reference) ? addAlias(name, field) : name);
+        }
+    }
+
+    private void editStar(Star star, SourceMap.StarUse use, Style style) {
+        Integer firstIndex = tokenIndexesByPosition.get(star.position());
+        int tokenCount = 2 * star.qualifier().size() + 1;
+        if (firstIndex == null
+                || !tokens.get(firstIndex + tokenCount - 1).syntax().equals("*")
+                || (style == Style.WRAPPED && star.qualifier().size() < 2)) {
+            return;
+        }
+        List<String> items = new ArrayList<>();
+        for (Field field : use.fields()) {
+            String name = formatColumn(use.qualifiers().get(items.size()), field, style);
+            items.add(style != Style.WRAPPED && isResultItem(star) ? addAlias(name, field) : name);
+        }
+        replaceTokens(firstIndex, tokenCount, String.join(", ", items));
+    }
+
+    private String formatColumn(String qualifier, Field field, Style style) {
+        boolean keepsNames = style == Style.WRAPPED;
+        return (qualifier.isEmpty()
+                        ? ""
+                        : quoteIdentifier(keepsNames ? qualifier : getCurrentQualifier(qualifier)) + ".")
+                + quoteIdentifier(keepsNames ? field.name() : getCurrentName(field));
+    }
+
+    private String addAlias(String expression, Field field) {
+        return getCurrentName(field).equals(field.name())
+                ? expression
+                : expression + " AS " + quoteIdentifier(field.name());
+    }
+
+    /** Whether expression is a select item without an alias that names a result column. */
+    private boolean isResultItem(SqlExpression expression) {
+        Query.Body body = query.body();
+        while (body instanceof Query.SetOperation operation) {
+            body = operation.left().body();
+        }
+        return body instanceof Query.SelectBlock select
+                && select.items().stream()
+                        .anyMatch(item ->
+                                item.alias() == null && item.expression().equals(expression));
+    }
+
+    private String getCurrentQualifier(String qualifier) {
+        return sourceMap.relations.stream()
+                .filter(use -> use.syntax().alias() == null
+                        && use.syntax().name().getName().equals(qualifier))
+                .map(use -> use.relation().getName())
+                .findFirst()
+                .orElse(qualifier);
+    }
+
+    /** Returns the current name of the column that field is named after, or the name of field if it is an alias. */
+    private String getCurrentName(Field field) {
+        ColumnOrigin origin = field.origin();
+        for (RelationUse use : sourceMap.relations) {
+            if (origin != null
+                    && use.fields().stream()
+                            .anyMatch(own ->
+                                    origin.equals(own.origin()) && own.name().equals(field.name()))) {
+                return use.relation().getColumns().stream()
+                        .filter(column -> column.id() == origin.columnId())
+                        .findFirst()
+                        .orElseThrow()
+                        .name();
+            }
+        }
+        return field.name();
+    }
+
+    private int getTokenIndex(int position) {
+        return requireNonNull(tokenIndexesByPosition.get(position));
+    }
+
+    private void replaceTokens(int firstIndex, int tokenCount, String replacement) {
+        editsByStartIndex.put(
+                tokens.get(firstIndex).startIndex(),
+                new Edit(tokens.get(firstIndex + tokenCount - 1).endIndex(), replacement));
+    }
+}

@@ -1,0 +1,119 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a role learns from a view whose tables it cannot read. Only the excluded rows have codes that are not numbers. */
+class ViewSecurityTest extends ClientTestBase {
+    private static final String PASSWORD = "password-for-tests";
+    private static final List<String> VIEW_NAMES = List.of("filtered", "joined", "ranked", "nested");
+
+    private String readerName;
+    private Connection reader;
+
+    @BeforeEach
+    void createViews() throws SQLException {
+        readerName = schemaName + "_reader";
+        execute(
+                "CREATE USER " + readerName + " PASSWORD '" + PASSWORD + "'",
+                """
+                CREATE TABLE t PARTITIONED BY (part) AS
+                SELECT n AS id, n % 2 AS tenant, CASE n % 2 WHEN 0 THEN (n % 3)::text ELSE 'secret' END AS code, n % 3 AS part
+                FROM generate_series(1, 6000) n""",
+                "CREATE TABLE allowed AS SELECT 2 * n AS id FROM generate_series(1, 3000) n",
+                "CREATE VIEW filtered AS SELECT * FROM t WHERE md5(tenant::text) = md5('0')",
+                "CREATE VIEW joined AS SELECT t.* FROM t JOIN allowed USING (id)",
+                "CREATE VIEW ranked AS SELECT * FROM t WHERE id IN (SELECT id FROM allowed) ORDER BY id",
+                "CREATE VIEW nested AS SELECT * FROM joined",
+                "CREATE VIEW parsed AS SELECT code::int AS number FROM t JOIN allowed USING (id)",
+                "CREATE VIEW careless AS SELECT id FROM t JOIN allowed USING (id) WHERE code::int > 0",
+                "GRANT USAGE ON SCHEMA " + schemaName + " TO PUBLIC",
+                "GRANT SELECT ON parsed, careless, " + String.join(", ", VIEW_NAMES) + " TO " + readerName);
+        reader = openConnection(1, Map.of("user", readerName, "password", PASSWORD));
+    }
+
+    @AfterEach
+    void closeReader() throws SQLException {
+        reader.close();
+    }
+
+    @Test
+    void excludedRowsReachNoExpressionOfTheReader() throws SQLException {
+        List<String> queries = List.of(
+                "SELECT count(*) FROM %s WHERE code::int >= 0",
+                "SELECT count(*) FROM %s WHERE 1 / (1 - tenant) = 1",
+                "SELECT count(*) FROM %s WHERE (tenant + 2147483647) > 0",
+                "SELECT count(code::int) FROM %s",
+                "SELECT count(*) FROM %s JOIN generate_series(0, 2) n ON n = code::int",
+                "SELECT count(*) FROM %s v WHERE EXISTS (SELECT FROM generate_series(0, v.code::int))",
+                "SELECT sum((SELECT count(*) FROM %s WHERE code::int = n)) FROM generate_series(0, 2) n",
+                "SELECT sum(k) FROM (SELECT code, count(*) AS k FROM %s GROUP BY code) s WHERE code::int >= 0",
+                "WITH c AS (SELECT * FROM %s) SELECT count(*) FROM c a JOIN c b USING (id) WHERE a.code::int = b.code::int");
+        for (String rules : List.of("", "check_benefits", "all")) {
+            query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
+            for (String viewName : VIEW_NAMES) {
+                for (String sql : queries) {
+                    assertThat(query(reader, sql.formatted(viewName)))
+                            .as(sql, viewName)
+                            .containsExactly("3000");
+                }
+            }
+            assertThat(query(reader, "SELECT count(*) FROM parsed WHERE number >= 0"))
+                    .containsExactly("3000");
+        }
+    }
+
+    @Test
+    void errorOfTheViewQuotesNoValue() {
+        assertFails(reader, "SELECT * FROM careless", "22P02").hasMessageNotContaining("secret");
+        assertFails("SELECT * FROM careless", "22P02").hasMessageContaining("secret");
+    }
+
+    @Test
+    void explainIsIndependentOfExcludedRows() throws SQLException {
+        String sql = "EXPLAIN ANALYZE SELECT * FROM joined WHERE part = 7 AND code::int = 1";
+        List<String> plan = query(reader, sql);
+
+        execute("INSERT INTO t VALUES (1, 1, 'secret', 7)");
+
+        assertThat(query(reader, sql)).isEqualTo(plan);
+        assertThat(plan)
+                .filteredOn(line -> line.contains("Scan t "))
+                .singleElement()
+                .asString()
+                .contains("part = 7")
+                .doesNotContain("code::");
+    }
+
+    @Test
+    void repeatableReadAppliesRevocationFromTheOwnerOfAView() throws SQLException {
+        String ownerName = schemaName + "_owner";
+        execute(
+                "CREATE ROLE " + ownerName,
+                "GRANT SELECT ON t TO " + ownerName,
+                "ALTER VIEW filtered OWNER TO " + ownerName);
+        query(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM filtered");
+
+        execute("REVOKE SELECT ON t FROM " + ownerName);
+
+        assertThat(query(reader, "SELECT count(*) FROM joined")).containsExactly("3000");
+        assertFails(reader, "SELECT count(*) FROM filtered", "40001");
+    }
+
+    @Test
+    void repeatableReadAppliesRevocationBeforeADrop() throws SQLException {
+        query(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM joined");
+
+        execute("REVOKE SELECT ON filtered FROM " + readerName + "; DROP VIEW filtered");
+
+        assertThat(query(reader, "SELECT count(*) FROM joined")).containsExactly("3000");
+        assertFails(reader, "SELECT count(*) FROM filtered", "40001");
+    }
+}
