@@ -80,7 +80,9 @@ record CatalogFunctions(CatalogView catalog) {
                 catalog.findAnyRelation(oid).map(catalog::isVisible).orElse(null);
             case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
             case "pg_get_viewdef" ->
-                catalog.findAnyRelation(oid).map(CatalogRelation::getViewText).orElse(null);
+                catalog.findAnyRelation(oid)
+                        .map(relation -> relation.formatViewQuery(catalog))
+                        .orElse(null);
             case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
                 catalog.findAnyRelation(oid)
                         .map(relation -> relation.getStatistics().sizeBytes())
@@ -113,7 +115,7 @@ record CatalogFunctions(CatalogView catalog) {
                 names.findSchema(ObjectNames.parseName(text).toString())
                         .map(schema -> Long.valueOf(schema.id()))
                         .orElse(null);
-            case "pg_get_viewdef" -> names.getRelation(text).getViewText();
+            case "pg_get_viewdef" -> names.getRelation(text).formatViewQuery(catalog);
             case "pg_database_size" -> getDatabaseSize();
             case "current_setting" ->
                 Objects.equals(arguments.getLast(), true)

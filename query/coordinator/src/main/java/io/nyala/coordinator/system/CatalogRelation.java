@@ -87,9 +87,4 @@ public record CatalogRelation(
     Stream<Attribute> streamAttributes() {
         return columns.stream().map(column -> new Attribute(this, column));
     }
-
-    @Nullable
-    String getViewText() {
-        return stored instanceof ViewMetadata view ? view.getDefinition().sqlText() : null;
-    }
 }

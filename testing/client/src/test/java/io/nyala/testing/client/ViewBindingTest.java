@@ -90,6 +90,8 @@ class ViewBindingTest extends ClientTestBase {
                 "CREATE TABLE t AS SELECT 1 AS id, 99 AS a");
 
         assertThat(query("SELECT * FROM v")).containsExactly("10");
+        assertThat(query("SELECT pg_get_viewdef('v'), pg_get_viewdef('v'::regclass)"))
+                .containsExactly(getDefinition("v") + "|" + getDefinition("v"));
         assertThat(getDefinition("v")).isEqualTo("SELECT a FROM " + schemaName + "_backup.t WHERE id = 1");
         execute("DROP SCHEMA " + schemaName + "_backup CASCADE");
         assertFails("SELECT * FROM v", "42P01");
