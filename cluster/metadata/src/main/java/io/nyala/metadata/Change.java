@@ -12,9 +12,17 @@ import org.jspecify.annotations.Nullable;
  * are validated against the state at commit time, with PostgreSQL's SQLSTATEs; an object that has been dropped
  * meanwhile is an error. Privileges are the caller's to check. New ids come from MetadataService.allocateObjectId.
  */
-public sealed interface Change permits Change.Request, Operation {
+public sealed interface Change permits Change.Request, Change.FingerprintedRequest, Operation {
     /** The changes that a worker may send to the catalog. */
     sealed interface Request extends Change {}
+
+    /** Requests that occur only in catalog log entries of FeatureLevel.INITIAL. */
+    sealed interface FingerprintedRequest extends Change {
+        record Overwrite(OverwritePartitions overwrite, long baseFingerprint) implements FingerprintedRequest {}
+
+        record Verify(int tableId, List<KeyCondition> conditions, long baseFingerprint)
+                implements FingerprintedRequest {}
+    }
 
     record CreateSchema(int schemaId, String name, int ownerId) implements Request {}
 
@@ -60,52 +68,59 @@ public sealed interface Change permits Change.Request, Operation {
     /** Conflicts with no other append and no ALTER, except the addition of a NOT NULL column. */
     record AddFiles(int tableId, List<NewFile> files, WriteStatistics statistics) implements Request {}
 
-    /**
-     * Replaces the partitions that files belong to, or all of an unpartitioned table.
-     *
-     * @param baseFingerprint identifies the files that are replaced; any change of them but compaction is a serialization failure
-     */
-    record OverwritePartitions(int tableId, List<NewFile> files, WriteStatistics statistics, long baseFingerprint)
-            implements Request {
-        /** @param baseTable the table in the snapshot that the statement read */
-        public static OverwritePartitions of(TableMetadata baseTable, List<NewFile> files, WriteStatistics statistics) {
-            return new OverwritePartitions(
-                    baseTable.getId(),
-                    files,
-                    statistics,
-                    FileIds.computeFingerprint(findReplacedFiles(baseTable, files)));
-        }
-
-        public static List<DataFile> findReplacedFiles(TableMetadata table, List<NewFile> files) {
+    /** Replaces the partitions that files belong to, or all of an unpartitioned table. It detects no conflict. */
+    record OverwritePartitions(int tableId, List<NewFile> files, WriteStatistics statistics) implements Request {
+        public PartitionSelection getSelection(TableMetadata table) {
             return table.getPartitionKey().isEmpty()
-                    ? table.findFiles(Map.of())
-                    : table.findPartitionFiles(
-                            files.stream().map(NewFile::partitionValues).toList());
+                    ? PartitionSelection.ALL
+                    : new PartitionSelection.Listed(files.stream()
+                            .map(NewFile::partitionValues)
+                            .distinct()
+                            .toList());
         }
     }
 
-    /** Drops every partition whose key columns equal the given nullable values. An empty map truncates the table. */
-    record DropPartitions(int tableId, Map<Integer, Object> valuesByColumnId) implements Request {}
+    /** Drops every partition that satisfies all conditions, and so truncates the table if there is none. */
+    record DropPartitions(int tableId, List<KeyCondition> conditions) implements Request {
+        public DropPartitions(int tableId, Map<Integer, Object> valuesByColumnId) {
+            this(tableId, KeyCondition.ofEqualities(valuesByColumnId));
+        }
+    }
 
     /**
-     * A serialization failure unless the matching files are still those of the base table. A transaction puts it ahead
-     * of DropPartitions, so that COMMIT cannot erase a load that was acknowledged after the statement.
+     * A serialization failure unless selection holds exactly the rows that it held at baseVersion. Compaction does not
+     * change them. It must precede the changes of its commit that add or remove rows of the table.
      */
-    record VerifyPartitions(int tableId, Map<Integer, Object> valuesByColumnId, long baseFingerprint)
+    record VerifyRows(
+            int tableId, PartitionSelection selection, long baseVersion, WriteHorizon baseHorizon, long baseRowCount)
             implements Request {
-        public static VerifyPartitions of(TableMetadata baseTable, Map<Integer, Object> valuesByColumnId) {
-            return new VerifyPartitions(
-                    baseTable.getId(),
-                    valuesByColumnId,
-                    FileIds.computeFingerprint(baseTable.findFiles(valuesByColumnId)));
+        /** @param base a committed snapshot that has the table */
+        public static VerifyRows of(MetadataSnapshot base, int tableId, PartitionSelection selection) {
+            return new VerifyRows(
+                    tableId,
+                    selection,
+                    base.getVersion(),
+                    base.getWriteHorizon(),
+                    base.findTable(tableId).orElseThrow().countRows(selection));
         }
     }
+
+    /** A serialization failure if the schema has a table other than tableIds. */
+    record VerifyTables(int schemaId, List<Integer> tableIds) implements Request {}
 
     /** Compaction: a serialization failure unless every removed file is still in the table. Row totals must be equal. */
     record ReplaceFiles(int tableId, List<Long> removedFileIds, List<NewFile> addedFiles) implements Request {}
 
-    /** Turns the whole commit into a no-op if this table already has the label. */
-    record RecordLabel(int tableId, String label) implements Request {}
+    /**
+     * If the table already has the label, the whole commit is a no-op, or an error if contentDigest differs.
+     *
+     * @param contentDigest a hash of all rows that the commit adds; 0, which matches any other, if it is unknown
+     */
+    record RecordLabel(int tableId, String label, long contentDigest) implements Request {
+        public RecordLabel(int tableId, String label) {
+            this(tableId, label, 0);
+        }
+    }
 
     /**
      * Repair or draining: states that workerNames hold every file of the set. A serialization failure if the set's

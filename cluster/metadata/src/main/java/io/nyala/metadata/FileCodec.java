@@ -3,6 +3,7 @@ package io.nyala.metadata;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,9 @@ public final class FileCodec {
                     file.fileId(), file.sizeBytes(), file.rowCount(), file.checksum(), workerIndex, mappingIndex);
             entries.writeValue(file.partitionValues());
         }
+        if (files.stream().anyMatch(file -> file.attributes().getCount() > 0)) {
+            files.forEach(file -> entries.writeFields(file.attributes()));
+        }
         return new BinaryWriter()
                 .writeFields(workerIndexes.keySet(), mappingIndexes.keySet())
                 .toBytes()
@@ -36,7 +40,7 @@ public final class FileCodec {
         BinaryReader reader = new BinaryReader(bytes);
         List<List<String>> workerLists = reader.readList(reader::readStrings);
         List<ColumnMapping> mappings = reader.readList(reader::readColumnMapping);
-        return reader.readList(() -> new NewFile(
+        List<NewFile> files = reader.readList(() -> new NewFile(
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
@@ -44,14 +48,23 @@ public final class FileCodec {
                 workerLists.get(reader.readInt()),
                 mappings.get(reader.readInt()),
                 reader.readValues()));
+        if (reader.isAtEnd()) {
+            return files;
+        }
+        List<NewFile> filesWithAttributes = new ArrayList<>(files.size());
+        files.forEach(file -> filesWithAttributes.add(file.withAttributes(reader.readFileAttributes())));
+        return filesWithAttributes;
     }
 
     public static ByteString encodeStatistics(WriteStatistics statistics) {
-        return new BinaryWriter().writeFields(statistics.sketchesByColumnId()).toBytes();
+        return new BinaryWriter()
+                .writeFields(statistics.sketchesByColumnId(), statistics.contentDigest())
+                .toBytes();
     }
 
     public static WriteStatistics decodeStatistics(ByteString bytes) {
         BinaryReader reader = new BinaryReader(bytes);
-        return new WriteStatistics(reader.readMap(reader::readInt, reader::readColumnSketch));
+        return new WriteStatistics(
+                reader.readMap(reader::readInt, reader::readColumnSketch), reader.isAtEnd() ? 0 : reader.readLong());
     }
 }

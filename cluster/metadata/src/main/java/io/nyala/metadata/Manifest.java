@@ -34,6 +34,12 @@ public interface Manifest {
 
     int getReplicaSetId(int fileIndex);
 
+    /** Returns null if no file has an attribute with tag. */
+    @Nullable
+    AttributeColumn findAttribute(int tag);
+
+    FileAttributes getAttributes(int fileIndex);
+
     DataFile getFile(int fileIndex);
 
     default List<DataFile> getFiles() {

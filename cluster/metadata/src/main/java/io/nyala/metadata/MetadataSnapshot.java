@@ -95,6 +95,8 @@ public interface MetadataSnapshot {
     /** Whether the write has been committed or aborted, so that no further file of it can be committed. */
     boolean isWriteClosed(long writeId);
 
+    WriteHorizon getWriteHorizon();
+
     /** Returns the writes that have begun and are not closed. */
     Set<Long> getOpenWriteIds();
 }

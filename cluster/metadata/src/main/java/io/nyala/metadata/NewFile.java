@@ -16,4 +16,22 @@ public record NewFile(
         int checksum,
         List<String> workerNames,
         ColumnMapping columnMapping,
-        List<Object> partitionValues) {}
+        List<Object> partitionValues,
+        FileAttributes attributes) {
+    /** Creates a file without attributes. */
+    public NewFile(
+            long fileId,
+            long sizeBytes,
+            long rowCount,
+            int checksum,
+            List<String> workerNames,
+            ColumnMapping columnMapping,
+            List<Object> partitionValues) {
+        this(fileId, sizeBytes, rowCount, checksum, workerNames, columnMapping, partitionValues, FileAttributes.EMPTY);
+    }
+
+    public NewFile withAttributes(FileAttributes newAttributes) {
+        return new NewFile(
+                fileId, sizeBytes, rowCount, checksum, workerNames, columnMapping, partitionValues, newAttributes);
+    }
+}

@@ -46,4 +46,7 @@ public sealed interface Operation extends Change {
 
     /** Like BeginEpoch, and adds epochId to the lineage. forced aborts the open writes without deleting their files. */
     record StartEpoch(long epochId, boolean forced) implements Operation {}
+
+    /** States that the rows of mergedFileIds are those of sourceFileIds, until the deletion record of the latter. */
+    record RecordMerge(List<Long> sourceFileIds, List<Long> mergedFileIds) implements Operation {}
 }

@@ -1,10 +1,13 @@
 package io.nyala.metadata;
 
 import com.google.protobuf.ByteString;
+import io.nyala.metadata.codec.BlobId;
+import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.ValueCodec;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -23,6 +26,7 @@ public final class StatisticsCollector {
     private static final int MAX_RECENT_COUNT = 4096;
 
     private final List<ColumnCollector> collectors;
+    private long contentDigest;
 
     /** The catalog derives the statistics of partition key columns itself, so columns need not include them. */
     public StatisticsCollector(List<Column> columns) {
@@ -31,17 +35,34 @@ public final class StatisticsCollector {
 
     /** Adds every row of vector to the column at columnIndex. */
     public void addVector(int columnIndex, Vector vector) {
-        collectors.get(columnIndex).addVector(vector.toFlat());
+        collectors.get(columnIndex).addVector(vector.toFlat(), new long[vector.size()]);
+    }
+
+    /** Adds every row of batch to the columns and to the content digest. A NULL does not affect the digest, nor does ADD COLUMN. */
+    public void addRows(Batch batch, List<Object> partitionValues) {
+        long[] rowHashes = new long[batch.rowCount()];
+        for (int index = 0; index < collectors.size(); index++) {
+            collectors.get(index).addVector(batch.getColumn(index).toFlat(), rowHashes);
+        }
+        long partitionHash = BlobId.computeId(
+                        ValueCodec.encodeValue(partitionValues).asReadOnlyByteBuffer())
+                .high();
+        for (long rowHash : rowHashes) {
+            contentDigest += HashCommon.murmurHash3(rowHash + partitionHash);
+        }
     }
 
     public WriteStatistics build() {
-        return new WriteStatistics(collectors.stream()
-                .filter(collector -> collector.rowCount > 0)
-                .collect(Collectors.toMap(collector -> collector.column.id(), ColumnCollector::buildSketch)));
+        return new WriteStatistics(
+                collectors.stream()
+                        .filter(collector -> collector.rowCount > 0)
+                        .collect(Collectors.toMap(collector -> collector.column.id(), ColumnCollector::buildSketch)),
+                contentDigest);
     }
 
     private static final class ColumnCollector {
         private final Column column;
+        private final long hashSeed;
         private final HllSketch sketch = new HllSketch(ColumnSketch.LOG_BUCKET_COUNT);
         private long[] recentHashes = new long[0];
         private long rowCount;
@@ -51,21 +72,23 @@ public final class StatisticsCollector {
 
         ColumnCollector(Column column) {
             this.column = column;
+            hashSeed = HashCommon.murmurHash3((long) column.id());
         }
 
-        void addVector(FlatVector vector) {
+        /** Adds the hash of each value to its entry of rowHashes. */
+        void addVector(FlatVector vector, long[] rowHashes) {
             rowCount += vector.size();
             if (recentHashes.length < Math.min(rowCount, MAX_RECENT_COUNT)) {
                 recentHashes = new long[HashCommon.nextPowerOfTwo((int) Math.min(rowCount, MAX_RECENT_COUNT))];
             }
             if (vector instanceof LongVector longs) {
-                addLongs(longs);
+                addLongs(longs, rowHashes);
             } else {
-                addValues(vector);
+                addValues(vector, rowHashes);
             }
         }
 
-        private void addLongs(LongVector vector) {
+        private void addLongs(LongVector vector, long[] rowHashes) {
             long[] values = vector.values();
             boolean[] nulls = vector.nulls();
             int minimumRow = -1;
@@ -73,7 +96,10 @@ public final class StatisticsCollector {
             for (int row = 0; row < vector.size(); row++) {
                 if (nulls != null && nulls[row]) {
                     nullCount++;
-                } else if (!isRecentValue(values[row])) {
+                    continue;
+                }
+                rowHashes[row] += HashCommon.murmurHash3(values[row] + hashSeed);
+                if (!isRecentValue(values[row])) {
                     sketch.update(values[row]);
                     minimumRow = minimumRow < 0 || values[row] < values[minimumRow] ? row : minimumRow;
                     maximumRow = maximumRow < 0 || values[row] > values[maximumRow] ? row : maximumRow;
@@ -82,7 +108,7 @@ public final class StatisticsCollector {
             extendRange(vector, minimumRow, maximumRow);
         }
 
-        private void addValues(FlatVector vector) {
+        private void addValues(FlatVector vector, long[] rowHashes) {
             boolean[] nulls = vector.nulls();
             int size = vector.size();
             int minimumRow = -1;
@@ -93,6 +119,7 @@ public final class StatisticsCollector {
                     continue;
                 }
                 long hash = hashRow(vector, row);
+                rowHashes[row] += HashCommon.murmurHash3(hash + hashSeed);
                 if (isRecentValue(hash)) {
                     continue;
                 }

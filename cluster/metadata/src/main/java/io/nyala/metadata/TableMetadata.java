@@ -1,6 +1,5 @@
 package io.nyala.metadata;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -20,6 +19,7 @@ public non-sealed interface TableMetadata extends Relation {
     /** Returns the files whose partition values equal valuesByColumnId, where NULL equals NULL. */
     List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId);
 
-    /** Returns the files of the given partitions, each of which is a list of values in partition key order. */
-    List<DataFile> findPartitionFiles(Collection<List<Object>> partitions);
+    boolean hasFiles(PartitionSelection selection);
+
+    long countRows(PartitionSelection selection);
 }

@@ -108,7 +108,10 @@ final class QueryProtocol {
             case 'D' -> handleDescribe(message);
             case 'E' -> handleExecute(message);
             case 'C' -> handleClose(message);
-            case 'H' -> writer.flush();
+            case 'H' -> {
+                session.recordFlush();
+                writer.flush();
+            }
             case 'S' -> {
                 message.checkEnd();
                 session.commitImplicitTransaction();

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.nyala.catalog.proto.AdoptionStep;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * of the metadata topic. One thread applies; the other methods are thread-safe.
  */
 public final class CatalogStore implements TopicSource {
-    public static final int ENTRY_FORMAT_VERSION = 1;
+    /** An entry of version 1 is decided at FeatureLevel.INITIAL, and one of version 2 at the level of the state. */
+    public static final int ENTRY_FORMAT_VERSION = 2;
 
     private static final long RETAINED_LOG_BYTES = 32 << 20;
 
@@ -43,6 +45,8 @@ public final class CatalogStore implements TopicSource {
         return switch (change) {
             case Change.AddFiles add -> add.files();
             case Change.OverwritePartitions overwrite -> overwrite.files();
+            case Change.FingerprintedRequest.Overwrite request ->
+                request.overwrite().files();
             case Change.ReplaceFiles replace -> replace.addedFiles();
             default -> List.of();
         };
@@ -72,16 +76,17 @@ public final class CatalogStore implements TopicSource {
     }
 
     public CommitResponse applyEntry(CatalogEntry entry) throws InvalidProtocolBufferException {
-        if (entry.getFormatVersion() != ENTRY_FORMAT_VERSION) {
+        if (entry.getFormatVersion() < 1 || entry.getFormatVersion() > ENTRY_FORMAT_VERSION) {
             throw new InvalidProtocolBufferException("a catalog log entry has format version "
-                    + entry.getFormatVersion() + ", but this release reads version " + ENTRY_FORMAT_VERSION);
+                    + entry.getFormatVersion() + ", but this release reads versions 1 to " + ENTRY_FORMAT_VERSION);
         }
         if (entry.hasAdoption()) {
             applyAdoptionStep(entry.getAdoption());
             return CommitResponse.getDefaultInstance();
         }
+        int featureLevel = entry.getFormatVersion() == 1 ? FeatureLevel.INITIAL : image.state.getFeatureLevel();
         CommitProcessor.Outcome outcome = new CommitProcessor(
-                        image.state, image.sketches, CommitRequest.parseFrom(entry.getCommit()))
+                        image.state, image.sketches, featureLevel, CommitRequest.parseFrom(entry.getCommit()))
                 .processCommit();
         MetadataEditor.Result version = outcome.version();
         if (version != null) {

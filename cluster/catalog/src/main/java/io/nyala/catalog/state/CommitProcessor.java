@@ -8,6 +8,7 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.state.ChangeReader;
+import io.nyala.metadata.state.LoadLabels;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import java.util.List;
@@ -26,12 +27,14 @@ final class CommitProcessor {
 
     private final MetadataState base;
     private final SketchStore baseSketches;
+    private final int featureLevel;
     private final CommitRequest request;
 
     /** @param version null if the request changed nothing */
     record Outcome(CommitResponse response, MetadataEditor.@Nullable Result version, SketchStore sketches) {}
 
-    CommitProcessor(MetadataState base, SketchStore baseSketches, CommitRequest request) {
+    CommitProcessor(MetadataState base, SketchStore baseSketches, int featureLevel, CommitRequest request) {
+        this.featureLevel = featureLevel;
         this.base = base;
         this.baseSketches = baseSketches;
         this.request = request;
@@ -83,13 +86,12 @@ final class CommitProcessor {
 
     private Outcome applyChanges() {
         List<Change> changes = ChangeReader.decodeChanges(request.getChanges());
-        MetadataEditor editor = new MetadataEditor(base);
+        MetadataEditor editor = new MetadataEditor(base, featureLevel);
         if (changes.isEmpty()) {
             return finishUnapplied(editor, createResponse(CommitResponse.Outcome.OUTCOME_APPLIED));
         }
         if (changes.stream()
-                .anyMatch(change ->
-                        change instanceof Change.RecordLabel label && base.hasLabel(label.tableId(), label.label()))) {
+                .anyMatch(change -> change instanceof Change.RecordLabel label && LoadLabels.isRepeated(base, label))) {
             return finishUnapplied(editor, createResponse(CommitResponse.Outcome.OUTCOME_DUPLICATE_LABEL));
         }
         SketchStore sketches = baseSketches;

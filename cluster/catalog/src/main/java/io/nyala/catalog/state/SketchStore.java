@@ -42,6 +42,7 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
             case Change.AddFiles add -> recordFiles(add.tableId(), add.files(), add.statistics(), editor);
             case Change.OverwritePartitions overwrite ->
                 recordFiles(overwrite.tableId(), overwrite.files(), overwrite.statistics(), editor);
+            case Change.FingerprintedRequest.Overwrite request -> recordChange(request.overwrite(), editor);
             case Change.DropRelation drop -> new SketchStore(sketchesByTableId.minus(drop.relationId()));
             case Change.DropSchema _ -> retainTables(editor.getState());
             default -> this;

@@ -9,10 +9,15 @@ import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnSketch;
 import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.Extensions;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.Grant;
+import io.nyala.metadata.KeyCondition;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.PartitionSelection;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.ViewDefinition;
+import io.nyala.metadata.WriteHorizon;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.DataType;
 import io.nyala.vector.ValueCodec;
@@ -23,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +157,34 @@ public final class BinaryReader {
 
     public Extensions readExtensions() {
         return new Extensions(readMap(this::readInt, this::readBytes));
+    }
+
+    public List<KeyCondition> readKeyConditions() {
+        return readList(() -> new KeyCondition(readInt(), readEnum(KeyCondition.Comparison.class), readValue()));
+    }
+
+    public PartitionSelection readPartitionSelection() {
+        return readBoolean()
+                ? new PartitionSelection.Listed(readList(this::readValues))
+                : new PartitionSelection.Matching(readKeyConditions());
+    }
+
+    public WriteHorizon readWriteHorizon() {
+        return new WriteHorizon(readLong(), Set.copyOf(readList(this::readLong)));
+    }
+
+    public Operation.RecordMerge readMerge() {
+        return new Operation.RecordMerge(readList(this::readLong), readList(this::readLong));
+    }
+
+    public FileAttributes readFileAttributes() {
+        int[] tags = new int[readInt()];
+        long[] values = new long[tags.length];
+        for (int index = 0; index < tags.length; index++) {
+            tags[index] = readInt();
+            values[index] = readLong();
+        }
+        return new FileAttributes(tags, values);
     }
 
     public ViewDefinition readViewDefinition() {

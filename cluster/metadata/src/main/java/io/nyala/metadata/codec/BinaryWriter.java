@@ -7,9 +7,14 @@ import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnSketch;
 import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.Extensions;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.Grant;
+import io.nyala.metadata.KeyCondition;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.PartitionSelection;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.ViewDefinition;
+import io.nyala.metadata.WriteHorizon;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.DataType;
 import io.nyala.vector.ValueCodec;
@@ -19,6 +24,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +95,21 @@ public final class BinaryWriter {
             case DataType type -> writeFields(ValueCodec.encodeType(type));
             case Column column -> writeFields(column.id(), column.name(), column.type(), column.notNull());
             case Extensions extensions -> writeFields(extensions.valuesByTag());
+            case KeyCondition condition ->
+                writeFields(condition.columnId(), condition.comparison()).writeValue(condition.value());
+            case PartitionSelection.Matching matching -> writeFields(false, matching.conditions());
+            case PartitionSelection.Listed listed -> {
+                writeFields(true, listed.partitions().size());
+                listed.partitions().forEach(this::writeValue);
+            }
+            case WriteHorizon horizon -> writeFields(horizon.nextWriteId(), new TreeSet<>(horizon.openWriteIds()));
+            case Operation.RecordMerge merge -> writeFields(merge.sourceFileIds(), merge.mergedFileIds());
+            case FileAttributes attributes -> {
+                writeFields(attributes.getCount());
+                for (int index = 0; index < attributes.getCount(); index++) {
+                    writeFields(attributes.getTag(index), attributes.getValue(index));
+                }
+            }
             case ColumnMapping mapping -> writeFields(mapping.namesByColumnId());
             case ViewDefinition view ->
                 writeFields(view.sqlText(), view.columns(), view.searchPath(), view.dependencies());

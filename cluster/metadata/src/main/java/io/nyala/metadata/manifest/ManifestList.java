@@ -1,9 +1,7 @@
 package io.nyala.metadata.manifest;
 
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.codec.Blob;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,7 +28,6 @@ public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long
     public Removal removeFiles(FileSelector selector) {
         List<Blob> remainingBlobs = new ArrayList<>();
         List<Blob> removedBlobs = new ArrayList<>();
-        List<DataFile> removedFiles = new ArrayList<>();
         for (Blob blob : blobs) {
             PackedManifest manifest = new PackedManifest(blob);
             int[] indexes = selector.selectFiles(manifest);
@@ -39,16 +36,25 @@ public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long
             } else if (indexes.length == manifest.getFileCount()) {
                 removedBlobs.add(blob);
             } else {
-                List<DataFile> remainingFiles = new ArrayList<>();
-                for (int index = 0; index < manifest.getFileCount(); index++) {
-                    (Arrays.binarySearch(indexes, index) >= 0 ? removedFiles : remainingFiles)
-                            .add(manifest.getFile(index));
-                }
-                remainingBlobs.addAll(ManifestWriter.writeManifests(remainingFiles));
+                removedBlobs.add(ManifestWriter.writeColumns(manifest.selectColumns(indexes)));
+                remainingBlobs.add(ManifestWriter.writeColumns(
+                        manifest.selectColumns(complementIndexes(indexes, manifest.getFileCount()))));
             }
         }
-        removedBlobs.addAll(ManifestWriter.writeManifests(removedFiles));
         return new Removal(createSuccessor(remainingBlobs, removedBlobs, -1), removedBlobs);
+    }
+
+    private static int[] complementIndexes(int[] indexes, int count) {
+        int[] complement = new int[count - indexes.length];
+        int skippedCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (skippedCount < indexes.length && indexes[skippedCount] == index) {
+                skippedCount++;
+            } else {
+                complement[index - skippedCount] = index;
+            }
+        }
+        return complement;
     }
 
     private ManifestList createSuccessor(List<Blob> newBlobs, List<Blob> changedBlobs, int sign) {
@@ -72,10 +78,10 @@ public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long
             if (tailHasRoom || previous.getFileCount() + last.getFileCount() > ManifestWriter.MAX_FILE_COUNT) {
                 return;
             }
-            List<DataFile> files = new ArrayList<>(previous.getFiles());
-            files.addAll(last.getFiles());
+            List<ManifestEntry> entries = new ArrayList<>(previous.getEntries());
+            entries.addAll(last.getEntries());
             blobs.removeLast();
-            blobs.set(blobs.size() - 1, ManifestWriter.writeManifests(files).getFirst());
+            blobs.set(blobs.size() - 1, ManifestWriter.writeEntries(entries).getFirst());
         }
     }
 }

@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 
 /** Integers stored as their distance from the least one, each in the same number of little-endian bytes, from 0 to 8. */
 record PackedColumn(ByteBuffer buffer, int offset, long base, int width) {
-    /** Appends the base and width of values to header, and their distances to body. */
-    static void writeColumn(long[] values, BinaryWriter header, ByteBuffer body) {
+    /** Appends the base and width of values to header, and their distances to body. Returns their maximum. */
+    static long writeColumn(long[] values, BinaryWriter header, ByteBuffer body) {
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
         for (long value : values) {
@@ -20,6 +20,7 @@ record PackedColumn(ByteBuffer buffer, int offset, long base, int width) {
             body.putLong(offset + index * width, values[index] - minimum);
         }
         body.position(offset + values.length * width);
+        return maximum;
     }
 
     /** Loads the 8 bytes that end with the value; the manifest's header guarantees that they exist. */
@@ -35,6 +36,14 @@ record PackedColumn(ByteBuffer buffer, int offset, long base, int width) {
         long[] values = new long[count];
         for (int index = 0; index < count; index++) {
             values[index] = getValue(index);
+        }
+        return values;
+    }
+
+    long[] getValues(int[] indexes) {
+        long[] values = new long[indexes.length];
+        for (int index = 0; index < indexes.length; index++) {
+            values[index] = getValue(indexes[index]);
         }
         return values;
     }

@@ -1,19 +1,25 @@
 package io.nyala.metadata.manifest;
 
+import io.nyala.metadata.AttributeColumn;
 import io.nyala.metadata.DataFile;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a manifest in place, in the layout that ManifestWriter describes. */
@@ -29,13 +35,17 @@ public final class PackedManifest implements Manifest {
     private final PackedColumn replicaSetIds;
     private final PackedColumn mappingIds;
     private final KeyColumn[] keys;
+    private final int headerEnd;
+    private final int attributeHeaderOffset;
+    private volatile @Nullable List<PackedAttribute> attributes;
     private int columnsEnd;
     private int dictionaryBytes;
 
     public PackedManifest(Blob blob) {
         buffer = blob.getContent();
         BinaryReader header = new BinaryReader(buffer);
-        columnsEnd = header.readInt() + header.getPosition();
+        headerEnd = header.readInt() + header.getPosition();
+        columnsEnd = headerEnd;
         fileCount = header.readInt();
         totalRowCount = header.readLong();
         totalSizeBytes = header.readLong();
@@ -49,6 +59,7 @@ public final class PackedManifest implements Manifest {
         for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
             keys[keyIndex] = new KeyColumn(header);
         }
+        attributeHeaderOffset = header.getPosition();
     }
 
     @Override
@@ -128,6 +139,36 @@ public final class PackedManifest implements Manifest {
                 getPartitionValues(fileIndex));
     }
 
+    @Override
+    public @Nullable AttributeColumn findAttribute(int tag) {
+        for (PackedAttribute attribute : getAttributeColumns()) {
+            if (attribute.tag() == tag) {
+                return attribute;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public FileAttributes getAttributes(int fileIndex) {
+        List<PackedAttribute> columns = getAttributeColumns();
+        int[] tags = new int[columns.size()];
+        long[] values = new long[columns.size()];
+        int count = 0;
+        for (PackedAttribute column : columns) {
+            tags[count] = column.tag();
+            values[count] = column.getValue(fileIndex);
+            count += column.hasValue(fileIndex) ? 1 : 0;
+        }
+        return new FileAttributes(Arrays.copyOf(tags, count), Arrays.copyOf(values, count));
+    }
+
+    public List<ManifestEntry> getEntries() {
+        return IntStream.range(0, fileCount)
+                .mapToObj(index -> new ManifestEntry(getFile(index), getAttributes(index)))
+                .toList();
+    }
+
     public List<Object> getPartitionValues(int fileIndex) {
         Object[] values = new Object[keys.length];
         for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
@@ -143,17 +184,46 @@ public final class PackedManifest implements Manifest {
         return key.dictionarySize == 0 ? (Object) value : key.getDictionary().get((int) value);
     }
 
-    /** Whether value is within the range of the key at keyIndex. */
-    boolean mayContainKey(int keyIndex, @Nullable Object value) {
-        KeyColumn key = keys[keyIndex];
-        return value == null
-                ? key.hasNull
-                : Values.compareValues(key.minimum, value) <= 0 && Values.compareValues(value, key.maximum) <= 0;
+    /** Decodes the files at the ascending fileIndexes without creating an object per file. */
+    ManifestColumns selectColumns(int[] fileIndexes) {
+        long[][] fileColumns = Stream.of(fileIds, sizes, rowCounts, checksums, replicaSetIds, mappingIds)
+                .map(column -> column.getValues(fileIndexes))
+                .toArray(long[][]::new);
+        List<ManifestColumns.Key> selectedKeys = new ArrayList<>();
+        for (KeyColumn key : keys) {
+            long[] numbers = key.packed.getValues(fileIndexes);
+            selectedKeys.add(
+                    key.dictionarySize == 0
+                            ? new ManifestColumns.Key(numbers, null)
+                            : ManifestColumns.Key.ofDictionaryIndexes(numbers, key.getDictionary()));
+        }
+        SortedMap<Integer, ManifestColumns.Attribute> attributesByTag = new TreeMap<>();
+        getAttributeColumns().forEach(column -> attributesByTag.put(column.tag(), column.selectValues(fileIndexes)));
+        attributesByTag
+                .values()
+                .removeIf(attribute -> attribute.presentIndexes().isEmpty());
+        return new ManifestColumns(fileColumns, selectedKeys, attributesByTag);
     }
 
     boolean mayContainFileIds(long minimum, long maximum) {
         int rangeBits = Math.min(fileIds.width() * Byte.SIZE, Long.SIZE - 2);
         return maximum >= fileIds.base() && minimum - fileIds.base() < 1L << rangeBits;
+    }
+
+    private List<PackedAttribute> getAttributeColumns() {
+        List<PackedAttribute> columns = attributes;
+        if (columns == null) {
+            columns = new ArrayList<>();
+            BinaryReader header =
+                    new BinaryReader(buffer.slice(attributeHeaderOffset, headerEnd - attributeHeaderOffset));
+            for (int offset = columnsEnd + dictionaryBytes;
+                    !header.isAtEnd();
+                    offset = columns.getLast().getEndOffset()) {
+                columns.add(PackedAttribute.readAttribute(header, buffer, offset, fileCount));
+            }
+            attributes = columns;
+        }
+        return columns;
     }
 
     private PackedColumn readColumn(BinaryReader header) {

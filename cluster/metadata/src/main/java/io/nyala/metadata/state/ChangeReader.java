@@ -3,6 +3,7 @@ package io.nyala.metadata.state;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileCodec;
+import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.Privilege;
@@ -69,10 +70,19 @@ public final class ChangeReader {
                         Set.copyOf(in.readList(() -> in.readEnum(Privilege.class))),
                         in.readBoolean());
             case ADD_FILES -> new Change.AddFiles(in.readInt(), readFiles(), readStatistics());
-            case OVERWRITE_PARTITIONS ->
-                new Change.OverwritePartitions(in.readInt(), readFiles(), readStatistics(), in.readLong());
+            case OVERWRITE_PARTITIONS -> readOverwrite();
+            case FINGERPRINTED_OVERWRITE -> new Change.FingerprintedRequest.Overwrite(readOverwrite(), in.readLong());
+            case FINGERPRINTED_VERIFY ->
+                new Change.FingerprintedRequest.Verify(
+                        in.readInt(), KeyCondition.ofEqualities(readKeyValues()), in.readLong());
             case DROP_PARTITIONS -> new Change.DropPartitions(in.readInt(), readKeyValues());
-            case VERIFY_PARTITIONS -> new Change.VerifyPartitions(in.readInt(), readKeyValues(), in.readLong());
+            case DROP_PARTITION_RANGE -> new Change.DropPartitions(in.readInt(), in.readKeyConditions());
+            case VERIFY_ROWS ->
+                new Change.VerifyRows(
+                        in.readInt(), in.readPartitionSelection(), in.readLong(), in.readWriteHorizon(), in.readLong());
+            case VERIFY_TABLES -> new Change.VerifyTables(in.readInt(), in.readInts());
+            case RECORD_DIGESTED_LABEL -> new Change.RecordLabel(in.readInt(), in.readString(), in.readLong());
+            case RECORD_MERGE -> in.readMerge();
             case REPLACE_FILES -> new Change.ReplaceFiles(in.readInt(), in.readList(in::readLong), readFiles());
             case RECORD_LABEL -> new Change.RecordLabel(in.readInt(), in.readString());
             case UPDATE_REPLICA_SET -> new Change.UpdateReplicaSet(in.readInt(), in.readLong(), in.readStrings());
@@ -108,6 +118,10 @@ public final class ChangeReader {
             case START_EPOCH -> new Operation.StartEpoch(in.readLong(), in.readBoolean());
             case RAISE_FEATURE_LEVEL -> new Operation.RaiseFeatureLevel(in.readInt());
         };
+    }
+
+    private Change.OverwritePartitions readOverwrite() {
+        return new Change.OverwritePartitions(in.readInt(), readFiles(), readStatistics());
     }
 
     private Role readExtendedRole() {

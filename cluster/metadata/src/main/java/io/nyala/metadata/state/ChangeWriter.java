@@ -3,14 +3,15 @@ package io.nyala.metadata.state;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileCodec;
+import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.vector.ValueCodec;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Encodes a change as its tag and its fields in declaration order. ChangeReader is the inverse. */
 public final class ChangeWriter {
@@ -28,6 +29,8 @@ public final class ChangeWriter {
             List<Object> fields = switch (change) {
                 case Operation operation -> listOperationFields(operation, inlinesManifests);
                 case Change.Request request -> listRequestFields(request);
+                case Change.FingerprintedRequest _ ->
+                    throw new IllegalArgumentException("only earlier releases encode " + change.getClass());
             };
             writer.writeFields(fields.toArray());
         }
@@ -110,16 +113,23 @@ public final class ChangeWriter {
                         ChangeTag.OVERWRITE_PARTITIONS,
                         c.tableId(),
                         FileCodec.encodeFiles(c.files()),
-                        FileCodec.encodeStatistics(c.statistics()),
-                        c.baseFingerprint());
-            case Change.DropPartitions c ->
-                List.of(ChangeTag.DROP_PARTITIONS, c.tableId(), encodeValues(c.valuesByColumnId()));
-            case Change.VerifyPartitions c ->
+                        FileCodec.encodeStatistics(c.statistics()));
+            case Change.DropPartitions c
+            when areEqualities(c.conditions()) ->
+                List.of(ChangeTag.DROP_PARTITIONS, c.tableId(), encodeValues(c.conditions()));
+            case Change.DropPartitions c -> List.of(ChangeTag.DROP_PARTITION_RANGE, c.tableId(), c.conditions());
+            case Change.VerifyRows c ->
                 List.of(
-                        ChangeTag.VERIFY_PARTITIONS,
+                        ChangeTag.VERIFY_ROWS,
                         c.tableId(),
-                        encodeValues(c.valuesByColumnId()),
-                        c.baseFingerprint());
+                        c.selection(),
+                        c.baseVersion(),
+                        c.baseHorizon(),
+                        c.baseRowCount());
+            case Change.VerifyTables c -> List.of(ChangeTag.VERIFY_TABLES, c.schemaId(), c.tableIds());
+            case Change.RecordLabel c
+            when c.contentDigest() != 0 ->
+                List.of(ChangeTag.RECORD_DIGESTED_LABEL, c.tableId(), c.label(), c.contentDigest());
             case Change.ReplaceFiles c ->
                 List.of(
                         ChangeTag.REPLACE_FILES,
@@ -157,13 +167,24 @@ public final class ChangeWriter {
             case Operation.ConfirmWitnesses o -> List.of(ChangeTag.CONFIRM_WITNESSES, o.sinceVersion());
             case Operation.BeginEpoch _ -> List.of(ChangeTag.BEGIN_EPOCH);
             case Operation.StartEpoch o -> List.of(ChangeTag.START_EPOCH, o.epochId(), o.forced());
+            case Operation.RecordMerge o -> List.of(ChangeTag.RECORD_MERGE, o);
             case Operation.RaiseFeatureLevel o -> List.of(ChangeTag.RAISE_FEATURE_LEVEL, o.level());
         };
     }
 
-    private static Map<Integer, ByteString> encodeValues(Map<Integer, Object> valuesByColumnId) {
-        Map<Integer, ByteString> encoded = new TreeMap<>();
-        valuesByColumnId.forEach((columnId, value) -> encoded.put(columnId, ValueCodec.encodeValue(value)));
-        return encoded;
+    /** Whether conditions are equalities of distinct columns. */
+    private static boolean areEqualities(List<KeyCondition> conditions) {
+        return conditions.size()
+                == conditions.stream()
+                        .filter(condition -> condition.comparison() == KeyCondition.Comparison.EQUAL)
+                        .map(KeyCondition::columnId)
+                        .distinct()
+                        .count();
+    }
+
+    private static Map<Integer, ByteString> encodeValues(List<KeyCondition> equalities) {
+        return equalities.stream()
+                .collect(
+                        Collectors.toMap(KeyCondition::columnId, equality -> ValueCodec.encodeValue(equality.value())));
     }
 }

@@ -8,6 +8,7 @@ import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.PartitionSelection;
 import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;
@@ -99,7 +100,10 @@ record FileEditor(MetadataState state) {
     }
 
     void dropPartitions(Change.DropPartitions change) {
-        removeFiles(change.tableId(), state.requireTable(change.tableId()).createSelector(change.valuesByColumnId()));
+        removeFiles(
+                change.tableId(),
+                state.requireTable(change.tableId())
+                        .createSelector(new PartitionSelection.Matching(change.conditions())));
     }
 
     void removeFiles(int tableId, FileSelector selector) {
@@ -109,7 +113,15 @@ record FileEditor(MetadataState state) {
         state.putRelation(table.withFiles(table.mappingBlobs, removal.remaining()));
     }
 
+    void recordMerge(Operation.RecordMerge merge) {
+        state.merges = state.merges.plus(
+                state.version,
+                MetadataState.concatenate(state.merges.getOrDefault(state.version, List.of()), List.of(merge)));
+    }
+
     List<FileDeletion> purgeRetired(long maxVersion) {
+        state.merges =
+                state.merges.minusAll(state.merges.headMap(maxVersion, true).keySet());
         List<FileDeletion> deletions = new ArrayList<>();
         state.retirements.headMap(maxVersion, true).forEach((version, retirement) -> {
             state.retirements = state.retirements.minus(version);

@@ -7,36 +7,39 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileIds;
+import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.manifest.FileSelector;
+import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestWriter;
+import io.nyala.vector.Values;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Detects the conflicts of changes that add or remove files, and turns those changes into operations on packed
+ * Turns the changes that add or remove files into operations on packed
  * manifests. It runs on the catalog and for uncommitted changes; workers receive only the operations.
  *
  * @param operationSink applies an operation to state
  */
-record FileResolver(MetadataState state, Consumer<Change> operationSink) {
+record FileResolver(MetadataState state, int featureLevel, Consumer<Change> operationSink) {
     void addFiles(int tableId, List<NewFile> files, boolean replacesPartitions) {
         TableState table = state.requireTable(tableId);
         TableDefinition definition = table.readDefinition();
         IdentityHashMap<ColumnMapping, Integer> mappingIds = new IdentityHashMap<>();
         Map<List<String>, Integer> replicaSetIds = new HashMap<>();
-        List<DataFile> entries = new ArrayList<>(files.size());
+        List<ManifestEntry> entries = new ArrayList<>(files.size());
         for (NewFile file : files) {
             if (file.partitionValues().size() != definition.partitionColumnIds().size()
                     || file.workerNames().isEmpty()) {
@@ -48,35 +51,32 @@ record FileResolver(MetadataState state, Consumer<Change> operationSink) {
             int replicaSetId = replicaSetIds.computeIfAbsent(file.workerNames(), this::resolveReplicaSet);
             int mappingId = mappingIds.computeIfAbsent(
                     file.columnMapping(), mapping -> resolveMapping(tableId, definition, mapping));
-            entries.add(new DataFile(
-                    file.fileId(),
-                    file.sizeBytes(),
-                    file.rowCount(),
-                    file.checksum(),
-                    replicaSetId,
-                    mappingId,
-                    file.partitionValues()));
+            entries.add(new ManifestEntry(
+                    new DataFile(
+                            file.fileId(),
+                            file.sizeBytes(),
+                            file.rowCount(),
+                            file.checksum(),
+                            replicaSetId,
+                            mappingId,
+                            file.partitionValues()),
+                    file.attributes()));
         }
         if (!entries.isEmpty()) {
             operationSink.accept(
-                    new Operation.AppendManifests(tableId, replacesPartitions, ManifestWriter.writeManifests(entries)));
+                    new Operation.AppendManifests(tableId, replacesPartitions, ManifestWriter.writeEntries(entries)));
         }
     }
 
     void overwritePartitions(Change.OverwritePartitions change) {
-        TableState table = state.requireTable(change.tableId());
-        checkFingerprint(
-                table, Change.OverwritePartitions.findReplacedFiles(table, change.files()), change.baseFingerprint());
-        boolean partitioned = !table.getPartitionKey().isEmpty();
+        boolean partitioned = !state.requireTable(change.tableId())
+                .readDefinition()
+                .partitionColumnIds()
+                .isEmpty();
         if (!partitioned) {
-            operationSink.accept(new Change.DropPartitions(table.getId(), Map.of()));
+            operationSink.accept(new Change.DropPartitions(change.tableId(), List.of()));
         }
-        addFiles(table.getId(), change.files(), partitioned);
-    }
-
-    void verifyPartitions(Change.VerifyPartitions change) {
-        TableState table = state.requireTable(change.tableId());
-        checkFingerprint(table, table.findFiles(change.valuesByColumnId()), change.baseFingerprint());
+        addFiles(change.tableId(), change.files(), partitioned);
     }
 
     void replaceFiles(Change.ReplaceFiles change) {
@@ -86,7 +86,7 @@ record FileResolver(MetadataState state, Consumer<Change> operationSink) {
                 : table.selectFiles(FileSelector.ofFileIds(change.removedFileIds()));
         if (removedFiles.isEmpty()
                 || removedFiles.size() != change.removedFileIds().size()) {
-            throw createConflict(table);
+            throw ConflictDetector.createConflict(table);
         }
         long removedRowCount =
                 removedFiles.stream().mapToLong(DataFile::rowCount).sum();
@@ -101,6 +101,9 @@ record FileResolver(MetadataState state, Consumer<Change> operationSink) {
         // A column that was added after the compaction read its files is NULL in all of them, so it needs no check.
         operationSink.accept(new Operation.RemoveFiles(table.getId(), change.removedFileIds()));
         addFiles(table.getId(), change.addedFiles(), false);
+        if (featureLevel >= FeatureLevel.EXTENSIBLE_FORMATS) {
+            recordMerges(removedFiles, change.addedFiles());
+        }
     }
 
     private int resolveReplicaSet(List<String> workerNames) {
@@ -140,17 +143,17 @@ record FileResolver(MetadataState state, Consumer<Change> operationSink) {
         return table.mappingBlobs.size();
     }
 
-    private static void checkFingerprint(TableState table, List<DataFile> currentFiles, long baseFingerprint) {
-        if (!FileIds.matchesFingerprint(currentFiles, baseFingerprint)) {
-            throw createConflict(table);
-        }
-    }
-
-    private static NyalaException createConflict(TableState table) {
-        return new NyalaException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access due to a concurrent change of the same partitions of table \""
-                                + table.getName() + "\"")
-                .withHint("The transaction might succeed if retried.");
+    /** Records one merge per partition, so that a new row in one partition causes no conflict in another. */
+    private void recordMerges(List<DataFile> removedFiles, List<NewFile> addedFiles) {
+        Map<List<Object>, List<Long>> sourceIds = new TreeMap<>(Values::compareLists);
+        Map<List<Object>, List<Long>> mergedIds = new TreeMap<>(Values::compareLists);
+        removedFiles.forEach(file -> sourceIds
+                .computeIfAbsent(file.partitionValues(), _ -> new ArrayList<>())
+                .add(file.fileId()));
+        addedFiles.forEach(file -> mergedIds
+                .computeIfAbsent(file.partitionValues(), _ -> new ArrayList<>())
+                .add(file.fileId()));
+        sourceIds.forEach((partition, fileIds) ->
+                operationSink.accept(new Operation.RecordMerge(fileIds, mergedIds.getOrDefault(partition, List.of()))));
     }
 }

@@ -7,19 +7,20 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
-/** The most recent 64-bit keys with the version that recorded each, in chunks of 16-byte entries, oldest first. */
+/** The most recent 64-bit keys with a value for each, usually the version that recorded it, in chunks of 16-byte entries, oldest first. */
 record KeyLog(List<Blob> chunks, int chunkKeyCount, int maxChunkCount) {
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
-    KeyLog appendKey(long key, long version) {
+    KeyLog appendKey(long key, long value) {
         List<Blob> newChunks = new ArrayList<>(chunks);
         boolean hasRoom = !chunks.isEmpty() && chunks.getLast().getSizeBytes() < chunkKeyCount * ENTRY_BYTES;
         ByteString previousEntries = hasRoom ? newChunks.removeLast().getBytes() : ByteString.EMPTY;
         ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .putLong(key)
-                .putLong(version);
+                .putLong(value);
         newChunks.add(new Blob(previousEntries.concat(ByteString.copyFrom(entry.flip()))));
         return withChunks(newChunks.subList(Math.max(0, newChunks.size() - maxChunkCount), newChunks.size()));
     }
@@ -30,14 +31,19 @@ record KeyLog(List<Blob> chunks, int chunkKeyCount, int maxChunkCount) {
 
     /** Returns the version that recorded key, if it is above minVersion. */
     OptionalLong findVersion(long key, long minVersion) {
+        return findValue(key, version -> version > minVersion);
+    }
+
+    /** Returns the value of key. Searches from the newest entry, up to the first whose value isInRange rejects. */
+    OptionalLong findValue(long key, LongPredicate isInRange) {
         for (Blob chunk : chunks.reversed()) {
             ByteBuffer entries = chunk.getContent();
             for (int offset = entries.limit() - ENTRY_BYTES; offset >= 0; offset -= ENTRY_BYTES) {
-                long version = entries.getLong(offset + Long.BYTES);
-                if (version <= minVersion) {
+                long value = entries.getLong(offset + Long.BYTES);
+                if (!isInRange.test(value)) {
                     return OptionalLong.empty();
                 } else if (entries.getLong(offset) == key) {
-                    return OptionalLong.of(version);
+                    return OptionalLong.of(value);
                 }
             }
         }

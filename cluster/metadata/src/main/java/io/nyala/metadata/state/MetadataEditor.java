@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.PartitionSelection;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
@@ -25,6 +26,7 @@ public final class MetadataEditor {
     private static final int EPOCH_ID_GAP = 1024;
 
     private final MetadataState state;
+    private final int featureLevel;
     private final List<Change> operations = new ArrayList<>();
     private final List<FileDeletion> deletions = new ArrayList<>();
     private final AddedFileIds addedFileIds = new AddedFileIds();
@@ -34,6 +36,12 @@ public final class MetadataEditor {
 
     /** Starts the version after base. */
     public MetadataEditor(MetadataState base) {
+        this(base, base.featureLevel);
+    }
+
+    /** @param featureLevel the semantics by which changes are decided */
+    public MetadataEditor(MetadataState base, int featureLevel) {
+        this.featureLevel = featureLevel;
         state = new MetadataState(base);
         state.version++;
     }
@@ -66,11 +74,25 @@ public final class MetadataEditor {
     }
 
     public void applyChange(Change change) {
-        FileResolver resolver = new FileResolver(state, this::applyOperation);
+        FileResolver resolver = new FileResolver(state, featureLevel, this::applyOperation);
+        ConflictDetector detector = new ConflictDetector(state);
         switch (change) {
             case Change.AddFiles add -> resolver.addFiles(add.tableId(), add.files(), false);
             case Change.OverwritePartitions overwrite -> resolver.overwritePartitions(overwrite);
-            case Change.VerifyPartitions verify -> resolver.verifyPartitions(verify);
+            case Change.VerifyRows verify -> detector.verifyRows(verify);
+            case Change.VerifyTables verify -> detector.verifyTables(verify);
+            case Change.FingerprintedRequest.Verify verify ->
+                detector.verifyFingerprint(
+                        verify.tableId(),
+                        new PartitionSelection.Matching(verify.conditions()),
+                        verify.baseFingerprint());
+            case Change.FingerprintedRequest.Overwrite(Change.OverwritePartitions overwrite, long baseFingerprint) -> {
+                detector.verifyFingerprint(
+                        overwrite.tableId(),
+                        overwrite.getSelection(state.requireTable(overwrite.tableId())),
+                        baseFingerprint);
+                resolver.overwritePartitions(overwrite);
+            }
             case Change.ReplaceFiles replace -> resolver.replaceFiles(replace);
             default -> applyOperation(change);
         }
@@ -115,12 +137,15 @@ public final class MetadataEditor {
             case Change.DropRole drop -> roles.dropRole(drop.roleId());
             case Change.SetMembership membership -> roles.setMembership(membership);
             case Change.SetPrivileges privileges -> roles.setPrivileges(privileges);
-            case Change.RecordLabel label ->
-                state.labels = state.labels.appendKey(
-                        MetadataState.computeLabelKey(label.tableId(), label.label()), state.version);
+            case Change.RecordLabel label -> state.labels = LoadLabels.appendLabel(state.labels, label, state.version);
             case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
             case Change.SetExtension set -> new ExtensionEditor(state).setExtension(set);
-            case Change.AddFiles _, Change.OverwritePartitions _, Change.VerifyPartitions _, Change.ReplaceFiles _ ->
+            case Change.AddFiles _,
+                    Change.OverwritePartitions _,
+                    Change.VerifyRows _,
+                    Change.VerifyTables _,
+                    Change.FingerprintedRequest _,
+                    Change.ReplaceFiles _ ->
                 throw new IllegalArgumentException("a delta has the unresolved change " + change.getClass());
         }
     }
@@ -149,6 +174,7 @@ public final class MetadataEditor {
             case Operation.ConfirmWitnesses confirm -> confirmWitnesses(confirm.sinceVersion());
             case Operation.RaiseFeatureLevel raise -> new ExtensionEditor(state).raiseFeatureLevel(raise.level());
             case Operation.StartEpoch start -> startEpoch(start);
+            case Operation.RecordMerge merge -> files.recordMerge(merge);
             case Operation.BeginEpoch _ -> {
                 state.epoch++;
                 state.nextWriteId += EPOCH_ID_GAP;
@@ -195,7 +221,7 @@ public final class MetadataEditor {
                 && change.lifecycle() != WorkerLifecycle.REMOVED) {
             throw new NyalaException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "worker \"" + change.workerName() + "\" has been removed for good");
+                    "worker \"" + change.workerName() + "\" has been removed permanently");
         }
         state.workerLifecycles = state.workerLifecycles.plus(change.workerName(), change.lifecycle());
     }

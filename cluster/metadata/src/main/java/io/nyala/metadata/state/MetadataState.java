@@ -9,6 +9,7 @@ import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.ReplicaSet;
@@ -16,13 +17,13 @@ import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.ViewMetadata;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.WriteHorizon;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
 import io.nyala.metadata.manifest.PackedManifest;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.Values;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -69,6 +70,7 @@ public final class MetadataState implements MetadataSnapshot {
     TreePMap<String, WorkerLifecycle> workerLifecycles = TreePMap.empty();
     TreePMap<Long, NodeIdentity> openWrites = TreePMap.empty();
     TreePMap<Long, Retirement> retirements = TreePMap.empty();
+    TreePMap<Long, List<Operation.RecordMerge>> merges = TreePMap.empty();
     KeyLog commitIds = new KeyLog(List.of(), 128, 256);
     KeyLog labels = new KeyLog(List.of(), 1024, 1024);
 
@@ -108,6 +110,7 @@ public final class MetadataState implements MetadataSnapshot {
         workerLifecycles = base.workerLifecycles;
         openWrites = base.openWrites;
         retirements = base.retirements;
+        merges = base.merges;
         commitIds = base.commitIds;
         labels = base.labels;
     }
@@ -332,7 +335,7 @@ public final class MetadataState implements MetadataSnapshot {
 
     @Override
     public boolean hasLabel(int tableId, String label) {
-        return labels.findVersion(computeLabelKey(tableId, label), -1).isPresent();
+        return LoadLabels.findValue(labels, tableId, label).isPresent();
     }
 
     @Override
@@ -345,9 +348,9 @@ public final class MetadataState implements MetadataSnapshot {
         return openWrites.keySet();
     }
 
-    static long computeLabelKey(int tableId, String label) {
-        return BlobId.computeId(StandardCharsets.UTF_8.encode(tableId + ":" + label))
-                .high();
+    @Override
+    public WriteHorizon getWriteHorizon() {
+        return new WriteHorizon(nextWriteId, openWrites.keySet());
     }
 
     /** Returns roleId and every role that it is a direct or indirect member of. */

@@ -7,6 +7,7 @@ import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import org.pcollections.TreePMap;
 
 /**
  * The tagged sections that end a root from format version 2. A reader skips a section whose tag it does not know, and an
@@ -17,6 +18,7 @@ final class RootSections {
     private static final int CLUSTER_EXTENSIONS = 2;
     private static final int OBJECT_EXTENSIONS = 3;
     private static final int LINEAGE = 4;
+    private static final int MERGES = 5;
 
     private RootSections() {}
 
@@ -29,7 +31,9 @@ final class RootSections {
                 OBJECT_EXTENSIONS,
                 encodeField(collectObjectExtensions(state)),
                 LINEAGE,
-                state.lineage.encode());
+                state.lineage.encode(),
+                MERGES,
+                encodeField(state.merges));
     }
 
     static void decodeSection(int tag, ByteString section, MetadataState state) {
@@ -41,6 +45,7 @@ final class RootSections {
                 in.readMap(in::readInt, in::readExtensions)
                         .forEach((objectId, extensions) -> restoreExtensions(state, objectId, extensions));
             case LINEAGE -> state.lineage = Lineage.decode(section);
+            case MERGES -> state.merges = TreePMap.from(in.readMap(in::readLong, () -> in.readList(in::readMerge)));
             default -> {}
         }
     }

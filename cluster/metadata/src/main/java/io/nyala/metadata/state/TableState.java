@@ -6,7 +6,9 @@ import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.Extensions;
+import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.Manifest;
+import io.nyala.metadata.PartitionSelection;
 import io.nyala.metadata.RelationHeader;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.TableStatistics;
@@ -17,8 +19,6 @@ import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.PackedManifest;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -111,12 +111,28 @@ final class TableState implements TableMetadata {
 
     @Override
     public List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId) {
-        return selectFiles(createSelector(valuesByColumnId));
+        return selectFiles(
+                createSelector(new PartitionSelection.Matching(KeyCondition.ofEqualities(valuesByColumnId))));
     }
 
     @Override
-    public List<DataFile> findPartitionFiles(Collection<List<Object>> partitions) {
-        return selectFiles(FileSelector.ofPartitions(partitions));
+    public boolean hasFiles(PartitionSelection selection) {
+        FileSelector selector = createSelector(selection);
+        return manifestList.blobs().stream()
+                .anyMatch(blob -> selector.selectFiles(new PackedManifest(blob)).length > 0);
+    }
+
+    @Override
+    public long countRows(PartitionSelection selection) {
+        FileSelector selector = createSelector(selection);
+        long rowCount = 0;
+        for (Blob blob : manifestList.blobs()) {
+            PackedManifest manifest = new PackedManifest(blob);
+            for (int index : selector.selectFiles(manifest)) {
+                rowCount += manifest.getRowCount(index);
+            }
+        }
+        return rowCount;
     }
 
     List<DataFile> selectFiles(FileSelector selector) {
@@ -130,18 +146,22 @@ final class TableState implements TableMetadata {
         return files;
     }
 
-    FileSelector createSelector(Map<Integer, Object> valuesByColumnId) {
-        List<Integer> keyColumnIds = readDefinition().partitionColumnIds();
-        Map<Integer, Object> valuesByKeyIndex = new HashMap<>();
-        valuesByColumnId.forEach((columnId, value) -> {
-            if (!keyColumnIds.contains(columnId)) {
-                throw new NyalaException(
-                        SqlState.INVALID_COLUMN_REFERENCE,
-                        "column %d is not a partition key of table \"%s\"".formatted(columnId, getName()));
+    FileSelector createSelector(PartitionSelection selection) {
+        return switch (selection) {
+            case PartitionSelection.Listed listed -> FileSelector.ofPartitions(listed.partitions());
+            case PartitionSelection.Matching matching -> {
+                List<Integer> keyColumnIds = readDefinition().partitionColumnIds();
+                for (KeyCondition condition : matching.conditions()) {
+                    if (!keyColumnIds.contains(condition.columnId())) {
+                        throw new NyalaException(
+                                SqlState.INVALID_COLUMN_REFERENCE,
+                                "column %d is not a partition key of table \"%s\""
+                                        .formatted(condition.columnId(), getName()));
+                    }
+                }
+                yield FileSelector.ofConditions(matching.conditions(), keyColumnIds);
             }
-            valuesByKeyIndex.put(keyColumnIds.indexOf(columnId), value);
-        });
-        return FileSelector.ofKeyValues(valuesByKeyIndex);
+        };
     }
 
     /** Decodes the definition without caching it, since applying a change says nothing about later queries. */

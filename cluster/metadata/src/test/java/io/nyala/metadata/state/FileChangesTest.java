@@ -7,7 +7,6 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.FileIds;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Operation;
@@ -20,7 +19,6 @@ import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.metadata.manifest.PackedManifest;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.DataType;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,7 +86,7 @@ class FileChangesTest {
                             file -> Objects.equals(file.partitionValues().get(1), region));
                 }
                 case 1, 2, 3, 4, 5 -> {
-                    log.commit(Change.OverwritePartitions.of(log.getTable(), files, WriteStatistics.EMPTY));
+                    log.commit(new Change.OverwritePartitions(TABLE_ID, files, WriteStatistics.EMPTY));
                     Set<List<Object>> partitions =
                             files.stream().map(NewFile::partitionValues).collect(Collectors.toSet());
                     expectedFiles.removeIf(file -> partitions.contains(file.partitionValues()));
@@ -141,60 +139,6 @@ class FileChangesTest {
         assertThat(IntStream.range(0, 7).mapToObj(manifest::getKeyMaximum))
                 .containsExactly(Long.MAX_VALUE, 7L, "é", true, new BigDecimal("1.50"), Double.NaN, null);
         assertThat(IntStream.range(0, 7).filter(manifest::hasNullKey)).containsExactly(1, 6);
-    }
-
-    @Test
-    void overwriteConflictsOnlyWithChangesOfItsOwnPartitions() {
-        log.addDays(2);
-        Change overwrite = Change.OverwritePartitions.of(
-                log.getTable(), List.of(log.createFile(0, "region-1")), WriteStatistics.EMPTY);
-        Change staleOverwrite = Change.OverwritePartitions.of(
-                log.getTable(), List.of(log.createFile(1, "region-1")), WriteStatistics.EMPTY);
-        Change staleDrop = Change.VerifyPartitions.of(log.getTable(), Map.of(2, 1L));
-
-        log.addFiles(List.of(log.createFile(1, "region-1")));
-        log.commit(new Change.AddColumn(TABLE_ID, 0, "dock", DataType.TEXT, false));
-
-        log.assertRejected(SqlState.SERIALIZATION_FAILURE, staleOverwrite);
-        log.assertRejected(SqlState.SERIALIZATION_FAILURE, staleDrop);
-        assertThat(log.commit(overwrite)
-                        .state()
-                        .findTable(TABLE_ID)
-                        .orElseThrow()
-                        .getStatistics()
-                        .fileCount())
-                .isEqualTo(201);
-    }
-
-    @Test
-    void overwriteAndDropIgnoreCompactionButNotAnOverwriteOfEqualSize() {
-        for (int index = 0; index < 4; index++) {
-            log.addFiles(List.of(log.createFile(0, "north")));
-        }
-        Change overwrite = Change.OverwritePartitions.of(
-                log.getTable(), List.of(log.createFile(0, "north")), WriteStatistics.EMPTY);
-        Change drop = Change.VerifyPartitions.of(log.getTable(), Map.of(2, 0L));
-        mergeFiles(1001, log.getTable().findFiles(Map.of()).subList(0, 2));
-        mergeFiles(1002, log.getTable().findFiles(Map.of()));
-        log.commit(drop, overwrite);
-
-        Change staleOverwrite = Change.OverwritePartitions.of(
-                log.getTable(), List.of(log.createFile(0, "north")), WriteStatistics.EMPTY);
-        log.commit(Change.OverwritePartitions.of(
-                log.getTable(), List.of(log.createFile(0, "north")), WriteStatistics.EMPTY));
-        mergeFiles(1003, log.getTable().findFiles(Map.of()));
-        log.assertRejected(SqlState.SERIALIZATION_FAILURE, staleOverwrite);
-    }
-
-    @Test
-    void fingerprintsInTheLogOfEarlierReleasesStillMatch() {
-        log.addDays(1);
-        long fingerprint = log.getTable().findFiles(Map.of()).stream()
-                .mapToLong(file -> HashCommon.murmurHash3(~file.fileId()))
-                .sum();
-        log.commit(new Change.VerifyPartitions(TABLE_ID, Map.of(), fingerprint));
-        log.assertRejected(
-                SqlState.SERIALIZATION_FAILURE, new Change.VerifyPartitions(TABLE_ID, Map.of(), fingerprint + 1));
     }
 
     @Test
@@ -318,20 +262,6 @@ class FileChangesTest {
         assertThat(closed.isCommitted().test(file.fileId() + 1)).isFalse();
         assertThat(log.getState().isWriteClosed(1)).isTrue();
         log.assertRejected(SqlState.SERIALIZATION_FAILURE, new Operation.CloseWrite(1));
-    }
-
-    private void mergeFiles(long writeId, List<DataFile> files) {
-        NewFile first = convertToNewFile(files.getFirst());
-        NewFile merged = new NewFile(
-                FileIds.createMergedFileId(writeId, files),
-                1,
-                files.stream().mapToLong(DataFile::rowCount).sum(),
-                0,
-                first.workerNames(),
-                first.columnMapping(),
-                first.partitionValues());
-        log.commit(new Change.ReplaceFiles(
-                TABLE_ID, files.stream().map(DataFile::fileId).toList(), List.of(merged)));
     }
 
     /** Applies each change as a version of its own. */

@@ -37,8 +37,8 @@ class FileReplicaStorageTest {
         for (int restartIndex = 0; restartIndex < 8; restartIndex++) {
             for (int index = 0; index < 2000; index++) {
                 log.commit(
-                        Change.OverwritePartitions.of(
-                                log.getTable(),
+                        new Change.OverwritePartitions(
+                                TestLog.TABLE_ID,
                                 List.of(log.createFile(1000 + index % 50, "north")),
                                 WriteStatistics.EMPTY),
                         new Operation.PurgeRetired(Long.MAX_VALUE));

@@ -76,7 +76,7 @@ final class Compactor {
         long writeId = peers.metadata().beginWrite();
         NewFile merged;
         try {
-            merged = writeMergedFile(snapshot, table, files, FileIds.createMergedFileId(writeId, files));
+            merged = writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0));
         } catch (IOException | RuntimeException e) {
             peers.metadata().abortWrite(writeId);
             throw StorageErrors.convertWriteError(e);

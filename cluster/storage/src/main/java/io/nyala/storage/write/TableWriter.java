@@ -210,7 +210,7 @@ public final class TableWriter implements AutoCloseable {
         try {
             file = file == null ? new PendingFile(store.createTemporaryPath(), storedColumns) : file;
             file.writeRowGroup(batches);
-            collectStatistics(batches);
+            collectStatistics(partition, batches);
             if (!offerIdleFile(partition, file)) {
                 storeFile(partition, file);
             }
@@ -222,13 +222,11 @@ public final class TableWriter implements AutoCloseable {
         }
     }
 
-    private void collectStatistics(List<Batch> batches) {
+    private void collectStatistics(Partition partition, List<Batch> batches) {
         StatisticsCollector collector = collectors.poll();
         collector = collector == null ? new StatisticsCollector(storedColumns) : collector;
         for (Batch batch : batches) {
-            for (int index = 0; index < storedIndexes.length; index++) {
-                collector.addVector(index, batch.getColumn(index));
-            }
+            collector.addRows(batch, partition.values);
         }
         collectors.add(collector);
     }

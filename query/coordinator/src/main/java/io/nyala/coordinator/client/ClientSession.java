@@ -43,6 +43,9 @@ public interface ClientSession extends AutoCloseable {
     /** Commits the statements since the last call, unless they belong to a transaction block. */
     void commitImplicitTransaction();
 
+    /** Records that the client has asked for the results so far, although its implicit transaction has not committed. */
+    void recordFlush();
+
     /** Rolls back an implicit transaction, or marks a transaction block as failed. */
     void failTransaction();
 

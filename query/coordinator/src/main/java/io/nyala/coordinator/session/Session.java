@@ -74,6 +74,7 @@ public final class Session implements ClientSession {
                         this, new PreparedStatement(parsed, List.of()), Parameters.NONE, ResultFormats.TEXT))
                 .toList();
         portals.setScriptPortals(scriptPortals);
+        getTransaction().addStatements(scriptPortals.size());
         return List.copyOf(scriptPortals);
     }
 
@@ -125,7 +126,7 @@ public final class Session implements ClientSession {
         List<Literal> literals = IntStream.range(0, types.size())
                 .mapToObj(index -> new Literal(values.get(index), types.get(index)))
                 .toList();
-        getTransaction();
+        getTransaction().addStatements(1);
         checkTransactionUsable(statement);
         portals.addPortal(
                 portalName, new StatementPortal(this, statement, new Parameters.Bound(literals), formats), false);
@@ -147,6 +148,13 @@ public final class Session implements ClientSession {
             commitTransaction();
         }
         finishRequest();
+    }
+
+    @Override
+    public void recordFlush() {
+        if (transaction != null && transaction.hasChanges()) {
+            transaction.addStatements(1);
+        }
     }
 
     @Override

@@ -153,6 +153,7 @@ public final class StatementContext {
     }
 
     public Plan createPlan(Scope planScope, PlanNode root, List<Expression.Column> resultColumns) {
+        getTransaction().recordReads(this, planScope.committedSnapshot(), root);
         return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, createPlanningContext(planScope)), root);
     }
 

@@ -9,6 +9,7 @@ import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The uncommitted work of a session. Nothing of it is visible elsewhere before commit, which is one catalog commit. */
@@ -38,6 +40,8 @@ public final class Transaction {
     private final Set<Change.RecordLabel> labels = new LinkedHashSet<>();
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
+    private final RemovalChecks removalChecks = new RemovalChecks();
+    private int statementCount;
     private boolean isBlock;
     private boolean isFailed;
     private boolean hasReadSnapshot;
@@ -93,6 +97,13 @@ public final class Transaction {
         }
     }
 
+    /** Returns the row count to report for a write: 0 if snapshot has a label of this transaction, which then commits nothing. */
+    public long getReportedRowCount(MetadataSnapshot snapshot, long writtenRowCount) {
+        return labels.stream().anyMatch(label -> snapshot.hasLabel(label.tableId(), label.label()))
+                ? 0
+                : writtenRowCount;
+    }
+
     /** The caller must have flushed the row buffers. */
     public void addSavepoint(String name) {
         savepoints.add(new Savepoint(
@@ -123,6 +134,16 @@ public final class Transaction {
         return startMicros;
     }
 
+    /** Counts statements that this transaction runs, or results that its client may see before the commit. */
+    void addStatements(int count) {
+        statementCount += count;
+    }
+
+    /** Records that statement reads the tables of the unoptimized plan root. */
+    void recordReads(StatementContext statement, MetadataSnapshot committedSnapshot, PlanNode root) {
+        removalChecks.recordReads(statement, committedSnapshot, root);
+    }
+
     void markFailed() {
         isFailed = true;
     }
@@ -146,7 +167,7 @@ public final class Transaction {
             return committedSnapshot;
         }
         if (changedSnapshot == null || baseSnapshot != committedSnapshot) {
-            changedSnapshot = committedSnapshot.withUncommitted(changes);
+            changedSnapshot = committedSnapshot.withUncommitted(prependVerifications(false));
             baseSnapshot = committedSnapshot;
         }
         return changedSnapshot;
@@ -154,7 +175,11 @@ public final class Transaction {
 
     /** Validates newChanges against committedSnapshot and the earlier changes, and adds them. */
     void addChanges(MetadataSnapshot committedSnapshot, List<? extends Change> newChanges) {
-        changedSnapshot = applyChanges(committedSnapshot).withUncommitted(newChanges);
+        MetadataSnapshot previousSnapshot = applyChanges(committedSnapshot);
+        MetadataSnapshot newSnapshot = previousSnapshot.withUncommitted(newChanges);
+        newChanges.forEach(
+                change -> removalChecks.addChecks(changes.size(), change, committedSnapshot, previousSnapshot));
+        changedSnapshot = newSnapshot;
         baseSnapshot = committedSnapshot;
         changes.addAll(newChanges);
     }
@@ -173,9 +198,10 @@ public final class Transaction {
             // From here on the catalog decides about the writes, so a later rollback must not abort them.
             List<Long> committedWriteIds = List.copyOf(writeIds);
             writeIds.clear();
-            changes.addAll(labels);
+            addLabels();
             releaseColumnIds();
-            result = Optional.of(catalogCalls.commitChanges(changes, committedWriteIds, isSync));
+            result = Optional.of(catalogCalls.commitChanges(
+                    prependVerifications(!isBlock && statementCount == 1), committedWriteIds, isSync));
         }
         settings.clearLocalValues();
         return result;
@@ -184,6 +210,16 @@ public final class Transaction {
     void rollback() {
         discardWork(0, 0);
         settings.restoreState(initialSettings);
+    }
+
+    private List<Change> prependVerifications(boolean isSingleStatement) {
+        return Stream.concat(removalChecks.listVerifications(isSingleStatement).stream(), changes.stream())
+                .toList();
+    }
+
+    private void addLabels() {
+        long digest = labels.isEmpty() ? 0 : ContentDigest.computeDigest(changes);
+        labels.forEach(label -> changes.add(new Change.RecordLabel(label.tableId(), label.label(), digest)));
     }
 
     /** If no change can refer to the new columns, lets the catalog number them, so that concurrent additions succeed. */
@@ -197,6 +233,7 @@ public final class Transaction {
 
     private void discardWork(int keptChangeCount, int keptWriteCount) {
         changes.subList(keptChangeCount, changes.size()).clear();
+        removalChecks.discardChecks(keptChangeCount);
         List<Long> discardedWriteIds = writeIds.subList(keptWriteCount, writeIds.size());
         discardedWriteIds.forEach(metadata::abortWrite);
         discardedWriteIds.clear();

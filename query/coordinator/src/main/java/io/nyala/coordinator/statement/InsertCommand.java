@@ -48,10 +48,10 @@ final class InsertCommand implements Explainable {
         if (!insert.isOverwrite() && isListOfValues()) {
             Analyzed analyzed = context.planWithoutFlush(this::analyzeInsert);
             if (analyzed.source().root() instanceof PlanNode.Values values) {
-                return createResult(bufferRows(context, analyzed.table(), values));
+                return createResult(context, bufferRows(context, analyzed.table(), values));
             }
         }
-        return createResult(runWrite(context, false).files().getRowCount());
+        return createResult(context, runWrite(context, false).files().getRowCount());
     }
 
     @Override
@@ -100,8 +100,8 @@ final class InsertCommand implements Explainable {
         TableWriteRunner.Outcome outcome = writer.runWrite(getPlan(context), context.getRunOptions(true, isProfiled));
         context.getTransaction().labelWrite(table);
         if (insert.isOverwrite()) {
-            context.addChange(Change.OverwritePartitions.of(
-                    table, outcome.files().files(), outcome.files().statistics()));
+            context.addChange(new Change.OverwritePartitions(
+                    table.getId(), outcome.files().files(), outcome.files().statistics()));
         } else {
             writer.appendFiles(outcome.files());
         }
@@ -132,7 +132,9 @@ final class InsertCommand implements Explainable {
         return rows.size();
     }
 
-    private static CommandResult createResult(long rowCount) {
-        return CommandResult.ofTag("INSERT 0 " + rowCount);
+    private static CommandResult createResult(StatementContext context, long rowCount) {
+        return CommandResult.ofTag("INSERT 0 "
+                + context.getTransaction()
+                        .getReportedRowCount(context.getScope().getSnapshot(), rowCount));
     }
 }

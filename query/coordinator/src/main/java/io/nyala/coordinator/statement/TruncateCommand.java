@@ -4,12 +4,12 @@ import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
-import java.util.Map;
 
 /** TRUNCATE. */
 record TruncateCommand(Statement.Truncate truncate) implements Command {
@@ -20,7 +20,7 @@ record TruncateCommand(Statement.Truncate truncate) implements Command {
             CatalogView catalog = context.getScope().catalog();
             TableMetadata table = catalog.getTable(name);
             catalog.checkPrivilege(table, Privilege.TRUNCATE);
-            PartitionDrops.dropPartitions(context, table, List.of(Map.of()));
+            context.addChange(new Change.DropPartitions(table.getId(), List.of()));
         }
         return CommandResult.ofTag("TRUNCATE TABLE");
     }

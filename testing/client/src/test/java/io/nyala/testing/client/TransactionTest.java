@@ -7,10 +7,13 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends ClientTestBase {
@@ -123,15 +126,83 @@ class TransactionTest extends ClientTestBase {
                 .containsExactly("2500", "2500");
     }
 
+    static Stream<String> listRemovals() {
+        return Stream.of(
+                "INSERT OVERWRITE t VALUES (2, 1)",
+                "ALTER TABLE t DROP PARTITION (part = 1)",
+                "ALTER TABLE t DROP PARTITION (part < 5)",
+                "TRUNCATE t",
+                "DROP TABLE t",
+                "DROP SCHEMA SCHEMA_NAME CASCADE");
+    }
+
     @ParameterizedTest
-    @ValueSource(
-            strings = {"INSERT OVERWRITE t VALUES (2, 1)", "ALTER TABLE t DROP PARTITION (part = 1)", "TRUNCATE t"})
+    @MethodSource("listRemovals")
     void commitDoesNotEraseALoadThatArrivedAfterTheStatement(String sql) throws SQLException {
-        execute("INSERT INTO t VALUES (1, 1)", "BEGIN", sql);
+        execute("INSERT INTO t VALUES (1, 1)", "BEGIN", sql.replace("SCHEMA_NAME", schemaName));
         query(other, "INSERT INTO t VALUES (3, 1)");
 
         assertFails("COMMIT", "40001");
 
+        assertThat(query("SELECT n FROM t ORDER BY n")).containsExactly("1", "3");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRemovals")
+    void statementDoesNotEraseALoadThatArrivedAfterTheFirstRead(String sql) throws SQLException {
+        execute(
+                "INSERT INTO t VALUES (1, 1)",
+                "CREATE VIEW v AS SELECT count(*) FROM t",
+                "BEGIN",
+                "SELECT * FROM v",
+                "DROP VIEW v");
+        query(other, "INSERT INTO t VALUES (3, 1)");
+        execute("SELECT * FROM t");
+
+        assertFails(sql.replace("SCHEMA_NAME", schemaName), "40001");
+
+        execute("ROLLBACK");
+    }
+
+    @Test
+    void removalIgnoresOwnRowsOtherPartitionsAndUndoneRemovals() throws SQLException {
+        execute(
+                "INSERT INTO t VALUES (1, 1)",
+                "BEGIN",
+                "INSERT INTO t SELECT n + 1, 1 FROM t",
+                "SAVEPOINT s",
+                "TRUNCATE t",
+                "ROLLBACK TO s");
+        query(other, "INSERT INTO t VALUES (3, 2)");
+
+        execute("INSERT OVERWRITE t SELECT sum(n), 1 FROM t WHERE part = 1", "COMMIT");
+
+        assertThat(query("SELECT * FROM t ORDER BY part")).containsExactly("3|1", "3|2");
+    }
+
+    @Test
+    void droppedSchemaDoesNotTakeATableThatWasAddedMeanwhile() throws SQLException {
+        execute("BEGIN", "DROP SCHEMA " + schemaName + " CASCADE");
+        query(other, "CREATE TABLE u AS SELECT 1 AS n");
+
+        assertFails("COMMIT", "40001");
+    }
+
+    @Test
+    void queryMessageDoesNotEraseALoadThatArrivedBetweenItsStatements() throws SQLException {
+        execute("INSERT INTO t VALUES (1, 1)");
+        String marker = "SELECT pg_sleep(2) AS " + schemaName;
+        CompletableFuture<?> message =
+                CompletableFuture.runAsync(() -> assertFails(other, "TRUNCATE t; " + marker, "40001"));
+        while (!message.isDone()
+                && query("SELECT 1 FROM system.queries WHERE text = '" + marker + "'")
+                        .isEmpty()) {
+            Thread.onSpinWait();
+        }
+
+        execute("INSERT INTO t VALUES (3, 1)");
+
+        message.join();
         assertThat(query("SELECT n FROM t ORDER BY n")).containsExactly("1", "3");
     }
 
@@ -159,15 +230,30 @@ class TransactionTest extends ClientTestBase {
     }
 
     @Test
-    void repeatedLabelCommitsNothing() throws SQLException {
-        execute("SET load_label = 'monday'", "INSERT INTO t VALUES (1, 1)");
+    void repeatedLabelCommitsNothingAndReportsNoRows() throws SQLException {
+        execute(
+                "SET load_label = 'monday'",
+                "INSERT INTO t VALUES (1, 1), (2, 2), (NULL, 2)",
+                "ALTER TABLE t ADD COLUMN m int");
 
         try (Statement statement = connection.createStatement()) {
-            statement.execute("INSERT INTO t VALUES (2, 1)");
+            assertThat(statement.executeUpdate(
+                            "INSERT INTO t SELECT nullif(n, 3), least(n, 2) FROM generate_series(3, 1, -1) n"))
+                    .isZero();
             assertThat((Throwable) statement.getWarnings()).hasMessageContaining("already been committed");
         }
 
-        assertThat(query("SELECT n FROM t")).containsExactly("1");
+        assertThat(query("SELECT n FROM t ORDER BY n")).containsExactly("1", "2", "null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(1, 1), (3, 2)", "(2, 1), (1, 2)", "(1, 1)", "(1, 1), (2, 2), (NULL, 2)"})
+    void repeatedLabelWithOtherRowsIsAnError(String rows) throws SQLException {
+        execute("SET load_label = 'monday'", "INSERT INTO t VALUES (1, 1), (2, 2)");
+
+        assertFails("INSERT INTO t VALUES " + rows, "42710");
+
+        assertThat(query("SELECT * FROM t ORDER BY n")).containsExactly("1|1", "2|2");
     }
 
     @Test

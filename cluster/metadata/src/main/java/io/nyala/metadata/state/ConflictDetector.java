@@ -1,0 +1,82 @@
+package io.nyala.metadata.state;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.PartitionSelection;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.manifest.FileSelector;
+import io.nyala.metadata.manifest.PackedManifest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides whether the rows that a commit removes are still those that its transaction saw. */
+record ConflictDetector(MetadataState state) {
+    /** If every present row existed at the base version and their number is unchanged, no row has been removed either. */
+    void verifyRows(Change.VerifyRows change) {
+        TableState table = state.requireTable(change.tableId());
+        FileSelector selector = table.createSelector(change.selection());
+        LongSet mergedFileIds = findMergesOfBaseRows(change);
+        long rowCount = 0;
+        for (Blob blob : table.manifestList.blobs()) {
+            PackedManifest manifest = new PackedManifest(blob);
+            for (int index : selector.selectFiles(manifest)) {
+                long fileId = manifest.getFileId(index);
+                if (!change.baseHorizon().includesFile(fileId) && !mergedFileIds.contains(fileId)) {
+                    throw createConflict(table);
+                }
+                rowCount += manifest.getRowCount(index);
+            }
+        }
+        if (rowCount != change.baseRowCount()) {
+            throw createConflict(table);
+        }
+    }
+
+    void verifyTables(Change.VerifyTables change) {
+        Set<Integer> tableIds = Set.copyOf(change.tableIds());
+        state.getTables()
+                .filter(table -> table.getSchemaId() == change.schemaId() && !tableIds.contains(table.getId()))
+                .findFirst()
+                .ifPresent(table -> {
+                    throw createConflict("the concurrent addition of table \"%s\" to a schema that is being dropped"
+                            .formatted(table.getName()));
+                });
+    }
+
+    void verifyFingerprint(int tableId, PartitionSelection selection, long baseFingerprint) {
+        TableState table = state.requireTable(tableId);
+        if (!FileFingerprints.matchesFingerprint(table.selectFiles(table.createSelector(selection)), baseFingerprint)) {
+            throw createConflict(table);
+        }
+    }
+
+    static NyalaException createConflict(TableState table) {
+        return createConflict("a concurrent change of the same partitions of table \"" + table.getName() + "\"");
+    }
+
+    private static NyalaException createConflict(String cause) {
+        return new NyalaException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to " + cause)
+                .withHint("The transaction might succeed if retried.");
+    }
+
+    /** Returns the files that compaction has written since the base version, from rows of that version only. */
+    private LongSet findMergesOfBaseRows(Change.VerifyRows change) {
+        LongSet mergedFileIds = new LongOpenHashSet();
+        for (List<Operation.RecordMerge> merges :
+                state.merges.tailMap(change.baseVersion(), false).values()) {
+            for (Operation.RecordMerge merge : merges) {
+                if (merge.sourceFileIds().stream()
+                        .mapToLong(Long::longValue)
+                        .allMatch(fileId ->
+                                change.baseHorizon().includesFile(fileId) || mergedFileIds.contains(fileId))) {
+                    mergedFileIds.addAll(merge.mergedFileIds());
+                }
+            }
+        }
+        return mergedFileIds;
+    }
+}
