@@ -10,6 +10,7 @@ import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.StatementMemory;
+import io.nyala.coordinator.setting.RoleSettings;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.execution.ExecutionConfig;
@@ -69,6 +70,9 @@ public final class Coordinator implements SessionProvider {
                 .findRole(userName)
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + userName + "\" does not exist"));
-        return new Session(services, Commands::createCommand, role, startupSettings, channel);
+        Map<String, String> settings = new LinkedHashMap<>(RoleSettings.getValues(role));
+        startupSettings.keySet().forEach(settings::remove);
+        settings.putAll(startupSettings);
+        return new Session(services, Commands::createCommand, role, settings, channel);
     }
 }

@@ -29,7 +29,15 @@ final class RoleParser {
     /** Parses what follows ALTER ROLE. */
     static Statement parseAlterRole(TokenStream tokens) {
         String name = tokens.readIdentifier();
-        tokens.rejectFeature("this form of ALTER ROLE", "rename", "set", "reset", "in");
+        tokens.rejectFeature("this form of ALTER ROLE", "rename", "in");
+        if (tokens.isAt("set") || tokens.isAt("reset")) {
+            return switch (tokens.isAt("set") ? SessionParser.parseSet(tokens) : SessionParser.parseReset(tokens)) {
+                case Statement.SetVariable set
+                when !set.isLocal() -> new Statement.AlterRoleSetting(name, set.name(), set.values());
+                case Statement.ResetVariable reset -> new Statement.AlterRoleSetting(name, reset.name(), List.of());
+                default -> throw tokens.createSyntaxError();
+            };
+        }
         return new Statement.AlterRole(name, parseOptions(tokens, new RoleOptions(null, null, null)));
     }
 
@@ -37,6 +45,7 @@ final class RoleParser {
         @Nullable Boolean canLogin = defaults.canLogin();
         @Nullable Boolean isSuperuser = defaults.isSuperuser();
         @Nullable String password = defaults.password();
+        @Nullable Integer connectionLimit = defaults.connectionLimit();
         tokens.acceptToken("with");
         while (!tokens.isAtStatementEnd() && !tokens.isAt("in")) {
             String keyword = tokens.peekSyntax();
@@ -49,13 +58,23 @@ final class RoleParser {
                     tokens.expectTokens("password");
                     password = tokens.acceptToken("null") ? "" : tokens.readText(Kind.STRING);
                 }
+                case "connection" -> connectionLimit = parseConnectionLimit(tokens);
                 case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> tokens.readToken();
-                case "noinherit", "createdb", "createrole", "replication", "bypassrls", "connection", "valid" ->
+                case "noinherit", "createdb", "createrole", "replication", "bypassrls", "valid" ->
                     throw tokens.createUnsupportedError("role option " + keyword.toUpperCase(Locale.ROOT));
                 default -> throw tokens.createSyntaxError();
             }
         }
-        return new RoleOptions(canLogin, isSuperuser, password);
+        return new RoleOptions(canLogin, isSuperuser, password, connectionLimit);
+    }
+
+    private static int parseConnectionLimit(TokenStream tokens) {
+        tokens.expectTokens("connection", "limit");
+        int sign = tokens.acceptToken("-") ? -1 : 1;
+        if (!tokens.peekToken(0).text().matches("\\d{1,9}")) {
+            throw tokens.createSyntaxError();
+        }
+        return sign * Integer.parseInt(tokens.readToken().text());
     }
 
     static Statement parseGrantOrRevoke(TokenStream tokens) {

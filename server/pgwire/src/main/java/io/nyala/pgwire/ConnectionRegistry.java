@@ -2,11 +2,13 @@ package io.nyala.pgwire;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.setting.RoleLimit;
+import io.nyala.metadata.Role;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The open connections of a server, by the key that a CancelRequest presents. Thread-safe. */
@@ -19,12 +21,12 @@ final class ConnectionRegistry {
     private final Map<BackendKey, PgConnection> connections = new ConcurrentHashMap<>();
     private final AtomicInteger lastProcessId = new AtomicInteger();
     private final SecureRandom random = new SecureRandom();
-    private final Semaphore sessionPermits;
+    private final Map<Integer, Integer> sessionCountsByRoleId = new HashMap<>();
     private final int maxSessionCount;
+    private int sessionCount;
 
     ConnectionRegistry(int maxSessionCount) {
         this.maxSessionCount = maxSessionCount;
-        sessionPermits = new Semaphore(maxSessionCount);
     }
 
     BackendKey createKey() {
@@ -42,14 +44,23 @@ final class ConnectionRegistry {
         connections.remove(key);
     }
 
-    void acquireSessionPermit() {
-        if (!sessionPermits.tryAcquire()) {
+    /** As in PostgreSQL, the connection limit of a superuser has no effect. */
+    synchronized void acquireSessionPermit(Role role) {
+        if (sessionCount >= maxSessionCount) {
             throw createLimitError();
         }
+        if (!role.superuser()
+                && sessionCountsByRoleId.getOrDefault(role.id(), 0) >= RoleLimit.CONNECTIONS.getValue(role)) {
+            throw new NyalaException(
+                    SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + role.name() + "\"");
+        }
+        sessionCount++;
+        sessionCountsByRoleId.merge(role.id(), 1, Integer::sum);
     }
 
-    void releaseSessionPermit() {
-        sessionPermits.release();
+    synchronized void releaseSessionPermit(Role role) {
+        sessionCount--;
+        sessionCountsByRoleId.computeIfPresent(role.id(), (_, count) -> count == 1 ? null : count - 1);
     }
 
     /** Does nothing if key is wrong, as the protocol requires. */

@@ -119,9 +119,10 @@ final class PgConnection {
 
     private void runSession(StartupHandler.Login login, MessageQueue messages, MessageWriter writer) {
         queue = messages;
-        registry.acquireSessionPermit();
+        registry.acquireSessionPermit(login.role());
         WireChannel channel = new WireChannel(key.processId(), messages, writer);
-        try (ClientSession openedSession = sessionProvider.openSession(login.userName(), login.parameters(), channel)) {
+        try (ClientSession openedSession =
+                sessionProvider.openSession(login.role().name(), login.parameters(), channel)) {
             session = openedSession;
             messages.startReading(openedSession::cancelSession);
             QueryProtocol protocol = new QueryProtocol(openedSession, writer);
@@ -138,7 +139,7 @@ final class PgConnection {
                         () -> handleMessages(message, messages, protocol), requestExecutor));
             }
         } finally {
-            registry.releaseSessionPermit();
+            registry.releaseSessionPermit(login.role());
         }
     }
 

@@ -8,6 +8,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.ScramVerifier;
+import io.nyala.metadata.Role;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.NoSuchAlgorithmException;
@@ -42,7 +43,7 @@ final class StartupHandler {
     /** The client's first message after encryption is settled, and the socket that carries the rest. */
     record StartupRequest(Socket socket, int code, FrontendMessage message) {}
 
-    record Login(String userName, Map<String, String> parameters) {}
+    record Login(Role role, Map<String, String> parameters) {}
 
     private final @Nullable SSLContext tlsContext;
     private final Authenticator authenticator;
@@ -113,11 +114,10 @@ final class StartupHandler {
             throw new NyalaException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
         }
-        runScramExchange(userName, request.socket(), writer);
-        return Optional.of(new Login(userName, parameters));
+        return Optional.of(new Login(runScramExchange(userName, request.socket(), writer), parameters));
     }
 
-    private void runScramExchange(String userName, Socket socket, MessageWriter writer) throws IOException {
+    private Role runScramExchange(String userName, Socket socket, MessageWriter writer) throws IOException {
         MessageDecoder decoder = new MessageDecoder(socket.getInputStream());
         byte[] certificateHash = hashCertificate(socket);
         List<String> mechanismNames = certificateHash == null
@@ -141,9 +141,8 @@ final class StartupHandler {
         String clientFinal = sendChallenge(exchange.getServerFirstMessage(), decoder, writer);
         Optional<String> serverFinal = exchange.verifyClientFinalMessage(clientFinal);
         String clientHost = socket.getInetAddress().getHostAddress();
-        if (authenticator
-                .finishLogin(userName, clientHost, verifier, serverFinal.isPresent())
-                .isEmpty()) {
+        Optional<Role> role = authenticator.finishLogin(userName, clientHost, verifier, serverFinal.isPresent());
+        if (role.isEmpty()) {
             // The name is not logged: users sometimes type their password as the name.
             LOGGER.info("Password authentication failed for a client at {}", socket.getRemoteSocketAddress());
             throw new NyalaException(
@@ -151,6 +150,7 @@ final class StartupHandler {
         }
         writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal.orElseThrow());
         writer.writeAuthentication(AUTHENTICATION_OK, "");
+        return role.get();
     }
 
     /** Returns the tls-server-end-point data (RFC 5929), or null without TLS or if the certificate's signature names no hash. */

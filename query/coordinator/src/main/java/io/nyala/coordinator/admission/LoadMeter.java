@@ -16,7 +16,7 @@ public final class LoadMeter {
 
     private static final long LONG_QUERY_CPU_NANOS = 1_000_000_000;
     /** While nine workers in ten are below this load, one that is a few hundred milliseconds late is an exception. */
-    private static final double CALM_LOAD = 15;
+    private static final double LOW_LOAD_THRESHOLD = 15;
 
     private static final double MAX_TAIL_FACTOR = 6;
 
@@ -70,7 +70,9 @@ public final class LoadMeter {
                 .mapToInt(WorkerInfo::load)
                 .sorted()
                 .toArray();
-        return loads.length == 0 ? 1 : Math.clamp(loads[(loads.length - 1) * 9 / 10] / CALM_LOAD, 1, MAX_TAIL_FACTOR);
+        return loads.length == 0
+                ? 1
+                : Math.clamp(loads[(loads.length - 1) * 9 / 10] / LOW_LOAD_THRESHOLD, 1, MAX_TAIL_FACTOR);
     }
 
     /** Whether most of the available workers are overloaded. */

@@ -156,6 +156,12 @@ public enum Setting {
     }
 
     public static Setting getByName(String name) {
+        if (RoleLimit.findByName(name).isPresent()) {
+            throw new NyalaException(
+                            SqlState.CANT_CHANGE_RUNTIME_PARAMETER,
+                            "parameter \"" + name + "\" is a limit of a role, and no session setting")
+                    .withHint("A superuser sets it with ALTER ROLE ... SET, and pg_roles shows it.");
+        }
         return findByName(name)
                 .orElseThrow(() -> new NyalaException(
                         SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\""));

@@ -29,6 +29,7 @@ public final class Commands {
             case Statement.Maintenance maintenance -> new MaintenanceCommand(maintenance);
             case Statement.CallProcedure call -> new CallCommand(call);
             case Statement.CreateRole create -> context -> RoleStatements.createRole(create, context);
+            case Statement.AlterRoleSetting alter -> context -> RoleStatements.alterRoleSetting(alter, context);
             case Statement.AlterRole alter -> context -> RoleStatements.alterRole(alter, context);
             case Statement.GrantRoles grant -> context -> RoleStatements.grantRoles(grant, context);
             case Statement.GrantPrivileges grant -> new GrantCommand(grant);

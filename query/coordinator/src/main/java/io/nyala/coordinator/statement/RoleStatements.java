@@ -5,12 +5,15 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.setting.RoleLimit;
+import io.nyala.coordinator.setting.RoleSettings;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Role;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE ROLE, ALTER ROLE, and GRANT and REVOKE of roles. */
@@ -40,10 +43,38 @@ final class RoleStatements {
         CatalogView catalog = context.getScope().catalog();
         Role role = catalog.getRole(alter.name());
         Statement.RoleOptions options = alter.options();
-        if (role.id() != catalog.getRole().id() || options.canLogin() != null || options.isSuperuser() != null) {
+        if (role.id() != catalog.getRole().id()
+                || options.canLogin() != null
+                || options.isSuperuser() != null
+                || options.connectionLimit() != null) {
             catalog.checkSuperuser("change anything but one's own password");
         }
         context.addChange(new Change.AlterRole(applyOptions(role, options), role));
+        return CommandResult.ofTag("ALTER ROLE");
+    }
+
+    /** A user may change their own settings, but not their limits, which their RESET ALL therefore keeps. */
+    static CommandResult alterRoleSetting(Statement.AlterRoleSetting alter, StatementContext context) {
+        context.checkWritable("ALTER ROLE");
+        CatalogView catalog = context.getScope().catalog();
+        Role role = catalog.getRole(alter.roleName());
+        String name = alter.settingName();
+        Optional<RoleLimit> limit = Optional.ofNullable(name).flatMap(RoleLimit::findByName);
+        if (role.id() != catalog.getRole().id() || limit.isPresent()) {
+            catalog.checkSuperuser("change limits, or the settings of another role");
+        }
+        Role newRole;
+        if (name != null) {
+            String text = SettingStatements.joinValues(name, alter.values());
+            newRole =
+                    limit.isPresent() ? limit.get().applyValue(role, text) : RoleSettings.applyValue(role, name, text);
+        } else if (catalog.getRole().superuser()) {
+            newRole = RoleLimit.QUERY_MEMORY.applyValue(
+                    RoleLimit.CONCURRENT_QUERIES.applyValue(RoleSettings.removeValues(role), null), null);
+        } else {
+            newRole = RoleSettings.removeValues(role);
+        }
+        context.addChange(new Change.AlterRole(newRole, role));
         return CommandResult.ofTag("ALTER ROLE");
     }
 
@@ -64,13 +95,18 @@ final class RoleStatements {
     }
 
     private static Role applyOptions(Role role, Statement.RoleOptions options) {
-        return new Role(
+        Role newRole = new Role(
                 role.id(),
                 role.name(),
                 Objects.requireNonNullElse(options.isSuperuser(), role.superuser()),
                 Objects.requireNonNullElse(options.canLogin(), role.canLogin()),
                 options.password() == null ? role.scramVerifier() : createVerifier(options.password()),
-                role.memberOfIds());
+                role.memberOfIds(),
+                role.extensions());
+        Integer limit = options.connectionLimit();
+        return limit == null
+                ? newRole
+                : RoleLimit.CONNECTIONS.applyValue(newRole, limit == -1 ? null : limit.toString());
     }
 
     /** A password that already has the form of a verifier is stored as it is: psql's \password sends that. */

@@ -9,8 +9,8 @@ import io.nyala.coordinator.setting.Setting;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.parser.ast.Statement;
+import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** SET and RESET. */
@@ -18,22 +18,23 @@ final class SettingStatements {
     private SettingStatements() {}
 
     static CommandResult setVariable(Statement.SetVariable set, StatementContext context) {
+        String text = joinValues(set.name(), set.values());
         if (SessionSettings.isCustomName(set.name())) {
-            context.getSession()
-                    .getSettings()
-                    .setCustomValue(
-                            set.name(), set.values().isEmpty() ? null : String.join(", ", set.values()), set.isLocal());
-            return CommandResult.ofTag("SET");
+            context.getSession().getSettings().setCustomValue(set.name(), text, set.isLocal());
+        } else {
+            changeSetting(context, Setting.getByName(set.name()), text, set.isLocal());
         }
-        Setting setting = Setting.getByName(set.name());
-        Stream<String> values = set.values().stream()
-                .map(value -> setting == Setting.SEARCH_PATH ? SqlQuoting.quoteIdentifier(value) : value);
-        changeSetting(
-                context,
-                setting,
-                set.values().isEmpty() ? null : values.collect(Collectors.joining(", ")),
-                set.isLocal());
         return CommandResult.ofTag("SET");
+    }
+
+    /** Returns the text of a setting that was given as a list, or null for DEFAULT. */
+    static @Nullable String joinValues(String settingName, List<String> values) {
+        boolean isQuoted = settingName.equalsIgnoreCase(Setting.SEARCH_PATH.getSqlName());
+        return values.isEmpty()
+                ? null
+                : values.stream()
+                        .map(value -> isQuoted ? SqlQuoting.quoteIdentifier(value) : value)
+                        .collect(Collectors.joining(", "));
     }
 
     static CommandResult resetVariable(Statement.ResetVariable reset, StatementContext context) {

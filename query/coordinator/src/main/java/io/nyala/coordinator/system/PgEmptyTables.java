@@ -100,7 +100,6 @@ final class PgEmptyTables {
                 ofEmpty("pg_publication_namespace", "oid pnpubid pnnspid oid"),
                 ofEmpty("pg_publication_rel", "oid prpubid prrelid oid, prqual text, prattrs int2[]"),
                 ofEmpty("pg_default_acl", "oid defaclrole defaclnamespace oid, defaclobjtype char, defaclacl text[]"),
-                ofEmpty("pg_db_role_setting", "setdatabase setrole oid, setconfig text[]"),
                 ofEmpty("pg_shdescription", "objoid classoid oid, description text"),
                 ofEmpty("pg_locks", "locktype mode text, database relation oid, pid int4, granted bool"));
     }

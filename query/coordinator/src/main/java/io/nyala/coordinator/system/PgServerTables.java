@@ -1,6 +1,8 @@
 package io.nyala.coordinator.system;
 
 import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.coordinator.setting.RoleLimit;
+import io.nyala.coordinator.setting.RoleSettings;
 import io.nyala.coordinator.setting.Setting;
 import io.nyala.metadata.Role;
 import io.nyala.vector.Interval;
@@ -29,6 +31,7 @@ final class PgServerTables {
                 defineTablespace(),
                 defineRoles(),
                 defineUser(),
+                defineRoleSettings(),
                 defineMembers(),
                 defineSettings(),
                 defineAccessMethods(),
@@ -69,9 +72,24 @@ final class PgServerTables {
                 .addColumns("rolcanlogin bool", Role::canLogin)
                 .addConstants("rolinherit bool", true)
                 .addConstants("rolcreatedb rolreplication rolbypassrls bool", false)
-                .addConstants("rolconnlimit int4", -1)
+                .addColumns(
+                        "rolconnlimit int4",
+                        role -> RoleLimit.CONNECTIONS.getValue(role) == Long.MAX_VALUE
+                                ? -1
+                                : (int) RoleLimit.CONNECTIONS.getValue(role))
                 .addConstants("rolpassword text", "********")
-                .addNulls("rolvaliduntil timestamptz, rolconfig text[]");
+                .addNulls("rolvaliduntil timestamptz")
+                .addColumns("rolconfig text[]", RoleSettings::formatEntries);
+    }
+
+    private static SystemTable<Role> defineRoleSettings() {
+        return SystemTable.ofSmall(
+                        "pg_db_role_setting",
+                        catalog -> catalog.getSnapshot().getRoles().stream()
+                                .filter(role -> RoleSettings.formatEntries(role) != null))
+                .addConstants("setdatabase oid", 0)
+                .addColumns("setrole oid", Role::id)
+                .addColumns("setconfig text[]", RoleSettings::formatEntries);
     }
 
     private static SystemTable<Role> defineUser() {
@@ -83,7 +101,8 @@ final class PgServerTables {
                 .addColumns("usesuper bool", Role::superuser)
                 .addConstants("usecreatedb userepl usebypassrls bool", false)
                 .addConstants("passwd text", "********")
-                .addNulls("valuntil timestamptz, useconfig text[]");
+                .addNulls("valuntil timestamptz")
+                .addColumns("useconfig text[]", RoleSettings::formatEntries);
     }
 
     private static SystemTable<Membership> defineMembers() {

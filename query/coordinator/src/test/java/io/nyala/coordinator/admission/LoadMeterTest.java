@@ -59,6 +59,23 @@ class LoadMeterTest {
     }
 
     @Test
+    void aRackThatLeavesOrReturnsStartsNoSheddingUnlessTheCongestionLasts() {
+        MembershipView congested = createView(WORKER_COUNT, 2000);
+        MembershipView withoutRack = new MembershipView(congested.getWorkers().subList(10, WORKER_COUNT));
+        // The backlog builds up for some seconds before the rack is found silent.
+        CongestionMonitor monitor = createMonitor(congested, 4);
+
+        recordViews(monitor, withoutRack, 35);
+        assertThat(monitor.isShedding()).isFalse();
+        recordViews(monitor, congested, 35);
+        assertThat(monitor.isShedding()).isFalse();
+        recordViews(monitor, congested, 5);
+        assertThat(monitor.isShedding()).isTrue();
+        recordViews(monitor, withoutRack, 1);
+        assertThat(monitor.isShedding()).isTrue();
+    }
+
+    @Test
     void aSmallClusterQueuesInsteadOfShedding() {
         MembershipView view =
                 new MembershipView(createView(WORKER_COUNT, 2000).getWorkers().subList(0, 8));

@@ -86,7 +86,12 @@ public sealed interface Statement {
     record RoleOptions(
             @Nullable Boolean canLogin,
             @Nullable Boolean isSuperuser,
-            @Nullable String password) {
+            @Nullable String password,
+            @Nullable Integer connectionLimit) {
+        public RoleOptions(@Nullable Boolean canLogin, @Nullable Boolean isSuperuser, @Nullable String password) {
+            this(canLogin, isSuperuser, password, null);
+        }
+
         @Override
         public String toString() {
             return "RoleOptions[canLogin=" + canLogin + ", isSuperuser=" + isSuperuser + "]";
@@ -97,6 +102,14 @@ public sealed interface Statement {
     record CreateRole(String name, RoleOptions options, List<String> memberOf) implements Statement {}
 
     record AlterRole(String name, RoleOptions options) implements Statement {}
+
+    /**
+     * ALTER ROLE ... SET or RESET.
+     *
+     * @param settingName null for RESET ALL
+     * @param values empty to remove the setting
+     */
+    record AlterRoleSetting(String roleName, @Nullable String settingName, List<String> values) implements Statement {}
 
     enum GrantTarget {
         TABLE,
