@@ -27,10 +27,17 @@ public final class CatalogBackup {
     /** Returns the version in the backup, which includes every commit acknowledged before this call. */
     public static long writeBackup(RpcTransport transport, List<NodeAddress> catalogAddresses, Path file)
             throws IOException {
+        MetadataState state = fetchState(transport, catalogAddresses);
+        StateArchive.writeArchive(file, state);
+        return state.getVersion();
+    }
+
+    /** Returns a state that includes every commit acknowledged before this call. */
+    public static MetadataState fetchState(RpcTransport transport, List<NodeAddress> catalogAddresses) {
         StringJoiner failures = new StringJoiner("; ");
         for (NodeAddress address : catalogAddresses) {
             try {
-                MetadataState state = Futures.awaitResult(transport
+                return Futures.awaitResult(transport
                         .getConnection(address, Lane.CONTROL)
                         .request(
                                 MetadataMessages.READ_POSITION,
@@ -39,8 +46,6 @@ public final class CatalogBackup {
                                 READ_TIMEOUT)
                         .thenCompose(_ -> new BlobClient(transport, address, Thread::startVirtualThread)
                                 .fetchState(MetadataState.INITIAL, _ -> {})));
-                StateArchive.writeArchive(file, state);
-                return state.getVersion();
             } catch (NyalaException e) {
                 failures.add(address + ": " + e.getMessage());
             }

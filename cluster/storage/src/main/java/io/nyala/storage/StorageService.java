@@ -9,8 +9,10 @@ import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.backup.BackupServer;
 import io.nyala.storage.external.ImportServer;
 import io.nyala.storage.external.MovedSources;
 import io.nyala.storage.external.PartitionPath.ValueParser;
@@ -30,6 +32,7 @@ import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaReports;
 import io.nyala.storage.transfer.ReplicaServer;
+import io.nyala.storage.transfer.RestoreSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,11 +63,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final RemoteFileCache cache;
     private final Maintenance maintenance;
 
-    private StorageService(StorageConfig config, Peers peers) throws IOException {
+    private StorageService(StorageConfig config, Peers peers, RestoreSource restoreSource) throws IOException {
         this.peers = peers;
         directory = new ReplicaDirectory(config.dataDirectory());
         ReplicaPins pins = new ReplicaPins(MonotonicClock.SYSTEM);
-        copier = new ReplicaCopier(config, peers, directory, suspects, pins, blockingExecutor);
+        copier = new ReplicaCopier(config, peers, directory, suspects, pins, restoreSource, blockingExecutor);
         reports = new ReplicaReports(peers, suspects);
         guardedMetadata = new GuardedMetadataService(peers, copier);
         replicator = new FileReplicator(peers, directory, copier);
@@ -79,12 +82,18 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     /** Waits for no other node. */
     public static StorageService start(
-            StorageConfig config, RpcTransport transport, MembershipService membership, MetadataService metadata)
+            StorageConfig config,
+            RpcTransport transport,
+            MembershipService membership,
+            MetadataService metadata,
+            List<NodeAddress> catalogAddresses)
             throws IOException {
-        StorageService service = new StorageService(config, new Peers(transport, membership, metadata));
+        StorageService service = new StorageService(
+                config, new Peers(transport, membership, metadata), new RestoreSource(transport, catalogAddresses));
         service.copier.registerHandler();
         new ReplicaServer(service.directory, service.suspects::addFile)
                 .registerHandlers(transport, service.blockingExecutor);
+        new BackupServer(service.directory, service.suspects).registerHandler(transport, service.blockingExecutor);
         service.registrations.addAll(service.reports.start());
         service.maintenance.start(service, service.guardedMetadata);
         MovedSources movedSources = new MovedSources(config.importDirectory(), service.peers);

@@ -31,6 +31,7 @@ import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaServer;
+import io.nyala.storage.transfer.RestoreSource;
 import io.nyala.vector.DataType;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -82,6 +83,7 @@ public final class TestWorkers implements AutoCloseable {
     public TestWorkers(Path root, String... workerNames) {
         this.root = root;
         commit(MetadataState.createBootstrapChanges("admin", null), List.of());
+        commit(new Operation.StartEpoch(1, false));
         List<Column> columns = List.of(new Column(1, "id", DataType.INTEGER, false));
         commit(new Change.CreateTable(TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, List.of()));
         List.of(workerNames).forEach(this::startWorker);
@@ -115,8 +117,14 @@ public final class TestWorkers implements AutoCloseable {
         ReplicaDirectory directory = callUnchecked(() -> new ReplicaDirectory(root.resolve(name)));
         SuspectReplicas suspects = new SuspectReplicas();
         ReplicaPins pins = new ReplicaPins(getClock());
-        ReplicaCopier copier =
-                new ReplicaCopier(new StorageConfig(root, root), peers, directory, suspects, pins, executor);
+        ReplicaCopier copier = new ReplicaCopier(
+                new StorageConfig(root, root),
+                peers,
+                directory,
+                suspects,
+                pins,
+                new RestoreSource(transport, List.of()),
+                executor);
         copier.registerHandler();
         new ReplicaServer(directory, suspects::addFile).registerHandlers(transport, executor);
         workersByName.put(name, new Worker(transport, peers, directory, suspects, pins, copier));
@@ -139,6 +147,12 @@ public final class TestWorkers implements AutoCloseable {
     /** Runs hook when the next commit arrives through a worker, before that commit is applied. */
     public void addCommitHook(Runnable hook) {
         commitHooks.add(hook);
+    }
+
+    /** Continues from backup as a restored catalog does. */
+    public void restoreState(MetadataState backup) {
+        state = backup;
+        commit(new Operation.StartEpoch(2, true));
     }
 
     public void commit(Change change) {

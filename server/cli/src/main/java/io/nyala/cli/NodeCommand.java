@@ -1,12 +1,12 @@
 package io.nyala.cli;
 
+import io.nyala.cli.cluster.FileHandover;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -14,9 +14,6 @@ import picocli.CommandLine.Parameters;
 /** The commands that manage the workers of a running cluster. */
 @Command(name = "node", description = "Manages the workers of a running cluster.")
 final class NodeCommand {
-    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
-    private static final String COUNT_FILES = "SELECT count(*) FROM system.files WHERE ? = ANY (replicas)";
 
     @Command(
             name = "remove",
@@ -26,9 +23,10 @@ final class NodeCommand {
             @Parameters(paramLabel = "NAME", description = "The worker's name.") String name)
             throws SQLException, InterruptedException {
         try (Connection connection = options.openConnection("nyala node remove")) {
+            FileHandover handover = new FileHandover(connection, name);
             String state = queryText(
                     connection, "SELECT coalesce(min(state), 'unknown') FROM system.nodes WHERE name = ?", name);
-            if (state.equals("unknown") && queryCount(connection, COUNT_FILES, name) == 0) {
+            if (state.equals("unknown") && handover.countFiles() == 0) {
                 throw new NyalaException(SqlState.UNDEFINED_OBJECT, "the cluster has no worker named " + name)
                         .withHint("SELECT name FROM system.nodes lists the workers.");
             }
@@ -43,31 +41,10 @@ final class NodeCommand {
             }
             if (state.equals("alive")) {
                 setLifecycle(connection, name, "draining");
-                awaitHandover(connection, name);
+                handover.awaitCompletion("Draining " + name);
             }
             setLifecycle(connection, name, "removed");
             System.out.println("Removed " + name + ".");
-        }
-    }
-
-    private static void awaitHandover(Connection connection, String name) throws SQLException, InterruptedException {
-        long previousCount = Long.MAX_VALUE;
-        long progressNanos = System.nanoTime();
-        for (long fileCount = queryCount(connection, COUNT_FILES, name);
-                fileCount > 0;
-                fileCount = queryCount(connection, COUNT_FILES, name)) {
-            if (fileCount < previousCount) {
-                System.out.println("Draining " + name + ": " + fileCount + " files left");
-                previousCount = fileCount;
-                progressNanos = System.nanoTime();
-            } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
-                throw new NyalaException(
-                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "%s has handed over no file for %d minutes"
-                                        .formatted(name, PROGRESS_TIMEOUT.toMinutes()))
-                        .withHint("It keeps draining; check the workers' logs and run this command again.");
-            }
-            Thread.sleep(POLL_INTERVAL);
         }
     }
 

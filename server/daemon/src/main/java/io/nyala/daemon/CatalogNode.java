@@ -10,6 +10,7 @@ import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.transfer.RestoreSource;
 import io.nyala.topic.Topic;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ final class CatalogNode implements Node {
         Settings settings = context.settings;
         transport = context.transport;
         Path dataDirectory = context.openDataDirectory();
+        RestoreSource.serveSource(dataDirectory, transport);
         Path catalogDirectory = dataDirectory.resolve(CatalogServer.DIRECTORY_NAME);
         membership = context.startMembership(
                 MembershipConfig.forObserver(settings.getValue(Setting.HEALTH_ADDRESS)), dataDirectory);

@@ -41,6 +41,10 @@ final class WorkerMetrics {
                 "nyala_damaged_replicas",
                 "Missing or corrupt replicas that are not yet restored",
                 storage.damagedCount());
+        metrics.addGauge(
+                "nyala_unknown_files",
+                "Data files that are kept because a lost history or another cluster may have committed them",
+                storage.unknownCount());
         metrics.addCounter("nyala_restored_replicas", "Replicas restored from other workers", storage.restoredCount());
         metrics.addCounter("nyala_scrubbed_replicas", "Replicas verified by the scrub", storage.scrubbedCount());
         metrics.addCounter(

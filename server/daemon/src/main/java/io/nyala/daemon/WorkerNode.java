@@ -74,12 +74,22 @@ final class WorkerNode implements Node {
                 new MetadataConfig(dataDirectory.resolve("metadata"), settings.getValue(Setting.CATALOG_ADDRESSES)),
                 transport,
                 membership));
-        storage = context.addResource(
-                StorageService.start(createStorageConfig(settings, dataDirectory), transport, membership, metadata));
+        storage = context.addResource(StorageService.start(
+                createStorageConfig(settings, dataDirectory),
+                transport,
+                membership,
+                metadata,
+                settings.getValue(Setting.CATALOG_ADDRESSES)));
         ExecutionConfig executionConfig = createExecutionConfig(settings);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
         coordinator = new Coordinator(
-                transport, membership, metadata, storage, engine, executionConfig, dataDirectory.resolve("spool"));
+                transport,
+                membership,
+                storage.getGuardedMetadata(),
+                storage,
+                engine,
+                executionConfig,
+                dataDirectory.resolve("spool"));
         StatementLog statementLog = new StatementLog(settings.getValue(Setting.SLOW_STATEMENT_THRESHOLD));
         coordinator.getQueryHistory().setCompletionListener(query -> {
             queryMetrics.recordQuery(query);

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,14 +153,17 @@ public final class MovedSources {
     /** A write whose files have all been purged since counts as aborted. Its sources then share no inode with a replica. */
     private static LongSet findCommittedWrites(MetadataSnapshot snapshot, LongSet writeIds) {
         LongSet committedIds = new LongOpenHashSet();
-        snapshot.getTables().flatMap(table -> table.getManifests().stream()).forEach(manifest -> {
-            for (int index = 0; index < manifest.getFileCount(); index++) {
-                long writeId = FileIds.getWriteId(manifest.getFileId(index));
-                if (writeIds.contains(writeId)) {
-                    committedIds.add(writeId);
-                }
-            }
-        });
+        Stream.concat(
+                        snapshot.getTables().flatMap(table -> table.getManifests().stream()),
+                        snapshot.getRetiredManifests().stream())
+                .forEach(manifest -> {
+                    for (int index = 0; index < manifest.getFileCount(); index++) {
+                        long writeId = FileIds.getWriteId(manifest.getFileId(index));
+                        if (writeIds.contains(writeId)) {
+                            committedIds.add(writeId);
+                        }
+                    }
+                });
         return committedIds;
     }
 

@@ -1,6 +1,7 @@
 package io.nyala.storage.local;
 
 import io.nyala.metadata.DataFile;
+import io.nyala.storage.proto.FileCopy;
 
 /**
  * What the metadata says about the content of a file.
@@ -10,5 +11,17 @@ import io.nyala.metadata.DataFile;
 public record FileIdentity(long fileId, long sizeBytes, int checksum) {
     public static FileIdentity of(DataFile file) {
         return new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum());
+    }
+
+    public static FileIdentity decode(FileCopy file) {
+        return new FileIdentity(file.getFileId(), file.getSizeBytes(), file.getChecksum());
+    }
+
+    public FileCopy encode() {
+        return FileCopy.newBuilder()
+                .setFileId(fileId)
+                .setSizeBytes(sizeBytes)
+                .setChecksum(checksum)
+                .build();
     }
 }

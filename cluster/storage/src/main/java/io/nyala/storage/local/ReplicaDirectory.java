@@ -29,6 +29,8 @@ public final class ReplicaDirectory {
     private static final String SUFFIX = ".parquet";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.parquet");
 
+    private final Path ownerFile;
+    private final long initialEndWriteId;
     private final Path fileDirectory;
     private final Path temporaryDirectory;
     private final FileSyncer syncer = new FileSyncer();
@@ -53,10 +55,31 @@ public final class ReplicaDirectory {
                 }
             }
         }
+        ownerFile = root.resolve("owner");
+        initialEndWriteId = fileIdsByWriteId.keySet().longStream().max().orElse(0) + 1;
     }
 
     public static String getFileName(long fileId) {
         return HexFormat.of().toHexDigits(fileId) + SUFFIX;
+    }
+
+    /**
+     * Records that the directory belongs to clusterId from now on, and returns the least write id from which all its files
+     * are known to be of that cluster. The files that were there before may be of another.
+     *
+     * @param clusterId 0 while the cluster has no id
+     */
+    public long claimForCluster(long clusterId) throws IOException {
+        if (clusterId == 0) {
+            return Long.MAX_VALUE;
+        }
+        String prefix = clusterId + " ";
+        String owner = Files.exists(ownerFile) ? Files.readString(ownerFile).strip() : "";
+        if (!owner.startsWith(prefix)) {
+            owner = prefix + initialEndWriteId;
+            DurableFiles.replaceFile(ownerFile, (owner + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+        return Long.parseLong(owner.substring(prefix.length()));
     }
 
     public Path getPath(long fileId) {

@@ -4,16 +4,21 @@ import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.FileIds;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.storage.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaPlacement;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,11 +27,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies the deletion records of the metadata log. Nothing else deletes a committed replica. A copy of a file that is
+ * Applies the deletion records of the metadata log, including those that this worker has missed. Nothing else deletes a committed replica. A copy of a file that is
  * still in a table is deleted only after the members of its replica set have confirmed theirs.
  */
 final class FileDeleter {
@@ -42,6 +48,7 @@ final class FileDeleter {
     private final Executor executor;
     private final MonotonicClock clock;
     private final Map<Integer, Long> dueNanosByReleasedSetId = new ConcurrentHashMap<>();
+    private volatile long unknownCount;
 
     FileDeleter(
             Peers peers,
@@ -73,6 +80,56 @@ final class FileDeleter {
                 }
             }
         }
+    }
+
+    /**
+     * Deletes the files whose deletion records this worker never saw, as after the loss of its metadata. A file of a closed
+     * write that is neither in a table nor retired has had such a record. Files that another history or another cluster
+     * may have committed are kept.
+     */
+    void reclaimFiles() {
+        LongSet unreferencedIds = directory.copyFileIds();
+        MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
+        long firstWriteId;
+        try {
+            firstWriteId = directory.claimForCluster(
+                    ((MetadataState) snapshot).getLineage().getClusterId());
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        }
+        IntSet storedSetIds = new IntOpenHashSet();
+        for (Manifest manifest : FileLists.listManifests(snapshot)) {
+            for (int index = 0; index < manifest.getFileCount(); index++) {
+                long fileId = manifest.getFileId(index);
+                if (unreferencedIds.remove(fileId) && FileIds.getWriteId(fileId) >= firstWriteId) {
+                    storedSetIds.add(manifest.getReplicaSetId(index));
+                }
+            }
+            FileLists.yieldCarrier();
+        }
+        for (Manifest manifest : snapshot.getRetiredManifests()) {
+            IntStream.range(0, manifest.getFileCount())
+                    .forEach(index -> unreferencedIds.remove(manifest.getFileId(index)));
+        }
+        storedSetIds
+                .intStream()
+                .filter(setId -> !isSetRetained(snapshot, setId))
+                .forEach(setId -> dueNanosByReleasedSetId.putIfAbsent(setId, clock.getNanos()));
+        long keptCount = 0;
+        for (long fileId : unreferencedIds) {
+            long writeId = FileIds.getWriteId(fileId);
+            if (writeId >= firstWriteId && snapshot.isWriteClosed(writeId)) {
+                deleteFile(fileId);
+            } else if (!snapshot.getOpenWriteIds().contains(writeId)) {
+                keptCount++;
+            }
+        }
+        unknownCount = keptCount;
+    }
+
+    /** Returns the number of files that the last call of reclaimFiles kept, although the metadata does not know them. */
+    long getUnknownCount() {
+        return unknownCount;
     }
 
     /** Deletes this worker's copies of the sets that it has been released from, and retries those that it must keep for now. */
@@ -128,7 +185,8 @@ final class FileDeleter {
     }
 
     private boolean isSetRetained(MetadataSnapshot snapshot, int setId) {
-        return snapshot.getReplicaSet(setId).workerNames().contains(peers.getLocalName());
+        return snapshot.getReplicaSet(setId).workerNames().contains(peers.getLocalName())
+                || snapshot.isReleasePending(setId, peers.getLocalName());
     }
 
     /** Returns whether enough members of set confirm files. One that lacks a file may fetch it from this worker. */

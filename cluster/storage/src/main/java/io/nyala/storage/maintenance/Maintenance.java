@@ -88,6 +88,7 @@ public final class Maintenance {
             reports.markDiskChecked();
         });
         startLoop("inventory", Duration.ZERO, INVENTORY_INTERVAL, auditor::takeInventory);
+        startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
         startPolling("repair", mover::moveReplicaSets);
         startPolling("deletion", deleter::deleteReleasedSets);
@@ -109,6 +110,7 @@ public final class Maintenance {
                 directory.getFileCount(),
                 directory.getUsableBytes(),
                 suspects.getFileCount(),
+                deleter.getUnknownCount(),
                 restorer.restoredCount.sum(),
                 auditor.scrubbedCount.sum(),
                 mover.movedSetCount.sum(),

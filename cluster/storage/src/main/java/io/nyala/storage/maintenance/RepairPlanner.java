@@ -25,6 +25,9 @@ final class RepairPlanner {
     /** A worker with less than this share of the mean volume takes over replica sets. */
     private static final double BALANCE_THRESHOLD = 0.7;
 
+    /** Sets without a member are placed once no worker has appeared for this long, so that the first ones do not get them all. */
+    private static final long SETTLE_NANOS = Duration.ofSeconds(3).toNanos();
+
     /** @param workerNames the set's workers after the move */
     record Move(ReplicaSet set, List<String> workerNames) {
         List<String> getAddedNames() {
@@ -38,6 +41,8 @@ final class RepairPlanner {
     private final long repairDelayNanos;
     private final Map<String, Long> absenceStartNanos = new HashMap<>();
     private long nextBalanceNanos;
+    private int availableCount;
+    private long availableCountNanos;
     private @Nullable MetadataSnapshot searchedSnapshot;
     private List<ReplicaSet> localSets = List.of();
 
@@ -48,7 +53,8 @@ final class RepairPlanner {
     }
 
     /**
-     * Returns the moves that this worker has to carry out: those of the sets whose first live member it is.
+     * Returns the moves that this worker has to carry out: those of the sets whose first live member it is, and
+     * its share of the sets that have only removed members, as in a restored cluster.
      *
      * @param failedNames workers that could not take copies recently
      */
@@ -56,6 +62,10 @@ final class RepairPlanner {
         List<Move> moves = new ArrayList<>();
         ReplicaPlacement placement = null;
         absenceStartNanos.keySet().removeIf(name -> !isAbsent(view, name));
+        if (view.getAvailableWorkers().size() != availableCount) {
+            availableCount = view.getAvailableWorkers().size();
+            availableCountNanos = nowNanos;
+        }
         for (ReplicaSet set : findLocalSets(snapshot)) {
             List<String> keptNames = set.workerNames().stream()
                     .filter(name -> !isLost(view, name, nowNanos)
@@ -65,7 +75,7 @@ final class RepairPlanner {
                             < Math.max(
                                     ReplicaPlacement.REPLICA_COUNT,
                                     set.workerNames().size())
-                    && isLeader(snapshot, view, set.workerNames())) {
+                    && isLeader(snapshot, view, set, nowNanos)) {
                 placement = placement == null ? new ReplicaPlacement(view, snapshot) : placement;
                 List<String> workerNames = chooseMembers(snapshot, view, placement, set, keptNames, failedNames);
                 if (!workerNames.equals(set.workerNames())) {
@@ -102,7 +112,7 @@ final class RepairPlanner {
         if (snapshot != searchedSnapshot) {
             searchedSnapshot = snapshot;
             localSets = snapshot.getReplicaSets().stream()
-                    .filter(set -> set.workerNames().contains(localName))
+                    .filter(set -> set.workerNames().contains(localName) || hasNoMember(snapshot, set))
                     .toList();
         }
         return localSets;
@@ -182,8 +192,21 @@ final class RepairPlanner {
                 .count();
     }
 
-    private boolean isLeader(MetadataSnapshot snapshot, MembershipView view, List<String> memberNames) {
-        return memberNames.stream()
+    private static boolean hasNoMember(MetadataSnapshot snapshot, ReplicaSet set) {
+        return set.workerNames().stream()
+                .allMatch(name -> snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED);
+    }
+
+    private boolean isLeader(MetadataSnapshot snapshot, MembershipView view, ReplicaSet set, long nowNanos) {
+        if (hasNoMember(snapshot, set)) {
+            return availableCount > 0
+                    && nowNanos - availableCountNanos >= SETTLE_NANOS
+                    && view.getAvailableWorkers()
+                            .get(set.id() % availableCount)
+                            .name()
+                            .equals(localName);
+        }
+        return set.workerNames().stream()
                 .filter(name -> view.isAlive(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
                 .findFirst()
                 .equals(Optional.of(localName));

@@ -31,6 +31,10 @@ public record Peers(RpcTransport transport, MembershipService membership, Metada
 
     public static final int REPORT_MESSAGE = 76;
     public static final int TAKE_SOURCES_MESSAGE = 77;
+    public static final int BACKUP_MESSAGE = 78;
+
+    /** To a catalog replica. */
+    public static final int RESTORE_SOURCE_MESSAGE = 79;
 
     public String getLocalName() {
         return transport.getLocalIdentity().name();

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -40,6 +41,7 @@ public final class ReplicaCopier {
     private final FileDownloader downloader;
     private final SuspectReplicas suspects;
     private final ReplicaPins pins;
+    private final RestoreSource restoreSource;
     private final Executor executor;
     private final long reservedBytes;
     private final Throttle repairThrottle;
@@ -53,7 +55,9 @@ public final class ReplicaCopier {
             ReplicaDirectory directory,
             SuspectReplicas suspects,
             ReplicaPins pins,
+            RestoreSource restoreSource,
             Executor executor) {
+        this.restoreSource = restoreSource;
         this.suspects = suspects;
         this.pins = pins;
         this.peers = peers;
@@ -113,10 +117,7 @@ public final class ReplicaCopier {
             String targetName, List<FileIdentity> files, CopyRequest.Builder request) {
         long byteCount = 0;
         for (FileIdentity file : files) {
-            request.addFilesBuilder()
-                    .setFileId(file.fileId())
-                    .setSizeBytes(file.sizeBytes())
-                    .setChecksum(file.checksum());
+            request.addFiles(file.encode());
             byteCount += file.sizeBytes() + Throttle.FILE_OVERHEAD_BYTES;
         }
         if (targetName.equals(peers.getLocalName())) {
@@ -163,12 +164,12 @@ public final class ReplicaCopier {
             ReplicaFailureException sourceFailure = null;
             for (FileCopy file : request.getFilesList()) {
                 try {
-                    copyFile(new FileIdentity(file.getFileId(), file.getSizeBytes(), file.getChecksum()), request);
+                    copyFile(FileIdentity.decode(file), request);
                 } catch (ReplicaFailureException e) {
                     if (!request.getIsRepair()) {
                         throw e;
                     }
-                    sourceFailure = e;
+                    sourceFailure = copyFromBackup(FileIdentity.decode(file)) ? sourceFailure : e;
                 }
             }
             directory.syncDirectory();
@@ -181,6 +182,15 @@ public final class ReplicaCopier {
         } finally {
             permits.release();
         }
+    }
+
+    private boolean copyFromBackup(FileIdentity file) throws IOException {
+        Optional<Path> source = restoreSource.findFile(file);
+        if (source.isPresent() && !directory.copyFile(file, source.get())) {
+            LOG.error("The backup file {} does not match its checksum", source.get());
+            return false;
+        }
+        return source.isPresent();
     }
 
     private void copyFile(FileIdentity file, CopyRequest request) throws IOException {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.Futures;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaPins;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +107,70 @@ class FileDeleterTest {
         workers.advanceClock(ReplicaPins.TIMEOUT);
         deleter.deleteReleasedSets();
         assertThat(workers.findHolders(fileId)).containsExactly("a", "b");
+    }
+
+    @Test
+    void reclaimsTheFilesWhoseDeletionRecordsWereMissed() {
+        createDeleter().reclaimFiles();
+        workers.addFile("a", "b", "c");
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        workers.purgeRetired();
+        long retiredId = workers.addFile("a", "b", "c");
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        long liveId = workers.addFile("a", "b", "c");
+        long openId = workers.storeFile(workers.beginWrite(), "c").fileId();
+        FileDeleter deleter = createDeleter();
+
+        deleter.reclaimFiles();
+
+        assertThat(workers.getWorker("c").directory().copyFileIds())
+                .containsExactlyInAnyOrder(retiredId, liveId, openId);
+        assertThat(deleter.getUnknownCount()).isZero();
+    }
+
+    @Test
+    void reclaimsASetThatItHasLeftOnlyAfterTheGracePeriod() {
+        FileDeleter deleter = createDeleter();
+        deleter.reclaimFiles();
+        long fileId = workers.addFile("a", "b", "c");
+        workers.moveSet(0, "a", "b");
+        deleter.reclaimFiles();
+        deleter.deleteReleasedSets();
+        assertThat(workers.findHolders(fileId)).contains("c");
+
+        workers.purgeRetired();
+        deleter.reclaimFiles();
+        deleter.deleteReleasedSets();
+
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "b");
+    }
+
+    @Test
+    void keepsTheFilesOfCommitsThatARestoredBackupLacks() {
+        FileDeleter deleter = createDeleter();
+        deleter.reclaimFiles();
+        MetadataState backup = workers.getState();
+        long lostId = workers.addFile("a", "b", "c");
+        workers.restoreState(backup);
+
+        deleter.reclaimFiles();
+
+        assertThat(workers.findHolders(lostId)).contains("c");
+        assertThat(deleter.getUnknownCount()).isOne();
+    }
+
+    @Test
+    void keepsTheFilesThatAnotherClusterLeftInTheDirectory() throws IOException {
+        workers.getWorker("c").directory().claimForCluster(99);
+        long writeId = workers.beginWrite();
+        workers.getWorker("c").peers().metadata().abortWrite(writeId);
+        long foreignId = workers.storeFile(writeId, "c").fileId();
+        workers.killWorker("c");
+        workers.startWorker("c");
+
+        createDeleter().reclaimFiles();
+
+        assertThat(workers.findHolders(foreignId)).containsExactly("c");
     }
 
     private void applyRelease(FileDeleter deleter) {

@@ -313,7 +313,11 @@ public final class Session implements ClientSession {
                 getTransaction().applyChanges(committedSnapshot),
                 roleId,
                 new CatalogView.Environment(
-                        settings, channel.getProcessId(), services.membership(), services.history()));
+                        settings,
+                        channel.getProcessId(),
+                        services.membership(),
+                        services.fileStore(),
+                        services.history()));
     }
 
     long getStatementMicros() {

@@ -18,6 +18,7 @@ import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.VirtualTable;
+import io.nyala.storage.FileStore;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -45,7 +46,11 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     /** What system tables and catalog functions read besides the snapshot. */
     public record Environment(
-            SessionSettings settings, int processId, MembershipService membership, QueryHistory history) {}
+            SessionSettings settings,
+            int processId,
+            MembershipService membership,
+            FileStore fileStore,
+            QueryHistory history) {}
 
     /** Throws if the session's user no longer exists, or is no longer a member of the role that it has set. */
     public CatalogView(MetadataSnapshot snapshot, int sessionRoleId, Environment environment) {

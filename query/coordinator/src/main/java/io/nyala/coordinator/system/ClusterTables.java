@@ -5,6 +5,7 @@ import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.TextFormat;
 import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
@@ -120,7 +121,7 @@ final class ClusterTables {
                 .addLookups(
                         "live_replica_count int4",
                         (catalog, row) -> getReplicaNames(catalog, row).stream()
-                                .filter(catalog.getEnvironment().membership().getView()::isAlive)
+                                .filter(name -> isReplicaLive(catalog.getEnvironment(), name, row.file()))
                                 .count())
                 .addLookups("replicas text[]", ClusterTables::getReplicaNames);
     }
@@ -175,6 +176,13 @@ final class ClusterTables {
                             : TextFormat.formatValue(column.type(), values.get(index), context)));
         }
         return text.toString();
+    }
+
+    private static boolean isReplicaLive(CatalogView.Environment environment, String workerName, DataFile file) {
+        WorkerInfo worker = environment.membership().getView().findWorker(workerName);
+        return worker != null
+                && worker.state() == WorkerState.ALIVE
+                && environment.fileStore().isReplicaConfirmed(worker, file);
     }
 
     private static List<String> getReplicaNames(CatalogView catalog, TableFile row) {

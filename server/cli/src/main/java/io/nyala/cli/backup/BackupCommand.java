@@ -1,33 +1,33 @@
 package io.nyala.cli.backup;
 
-import io.nyala.catalog.CatalogBackup;
-import io.nyala.catalog.CatalogServer;
-import io.nyala.common.DurableFiles;
-import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.daemon.config.NetworkConfig;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
-import io.nyala.rpc.NettyTransport;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.store.StateArchive;
+import io.nyala.storage.backup.BackupCopier;
+import io.nyala.storage.local.BackupDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.time.temporal.ChronoUnit;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that back up and restore the catalog. */
-@Command(
-        name = "backup",
-        description =
-                "Backs up and restores the catalog: tables, file lists, roles and grants, but not the data files.")
+/** The commands that back up and restore a cluster. */
+@Command(name = "backup", description = "Backs up and restores a cluster: its metadata and its data files.")
 public final class BackupCommand {
-    @Command(name = "create", description = "Writes a consistent copy of a running catalog to one file.")
+    @Command(
+            name = "create",
+            description =
+                    "Adds a backup of the running cluster to a directory. The workers copy the data files that it lacks.")
     void createBackup(
             @Option(
                             names = "--config",
@@ -36,38 +36,57 @@ public final class BackupCommand {
                             description =
                                     "The configuration file of a worker or catalog replica on this machine. In a local cluster: DIRECTORY/run/worker-1.conf.")
                     Path configFile,
-            @Parameters(
-                            paramLabel = "BACKUP_FILE",
+            @Option(
+                            names = "--keep",
+                            paramLabel = "COUNT",
                             description =
-                                    "The file to create. It holds password verifiers, so only its owner may read it.")
-                    Path backupFile)
+                                    "Afterwards deletes all but this many backups, and the data files that only the others need.")
+                    @Nullable
+                    Integer keptCount,
+            @Option(
+                            names = "--verify",
+                            description =
+                                    "Also verifies the checksums of the data files that the directory already has, and replaces bad ones.")
+                    boolean verifiesExistingFiles,
+            @Parameters(
+                            paramLabel = "BACKUP_DIRECTORY",
+                            description =
+                                    "Every worker must reach it under this path. Run the command as the user that runs the workers.")
+                    Path root)
             throws IOException {
-        Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(Setting.NAME.key(), "backup"));
-        if (Files.exists(backupFile)) {
-            throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, backupFile + " already exists");
+        if (keptCount != null && keptCount < 1) {
+            throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "--keep must be at least 1");
         }
-        Path privateDirectory = Files.createTempDirectory(
-                Objects.requireNonNull(backupFile.toAbsolutePath().getParent()), ".backup-");
-        try (NettyTransport transport = NettyTransport.start(
-                NetworkConfig.createFrom(settings).transport().withPort(0))) {
-            Path privateFile = privateDirectory.resolve("backup");
-            long version =
-                    CatalogBackup.writeBackup(transport, settings.getValue(Setting.CATALOG_ADDRESSES), privateFile);
-            Files.move(
-                    Files.setPosixFilePermissions(privateFile, PosixFilePermissions.fromString("rw-------")),
-                    backupFile);
-            DurableFiles.syncPath(Objects.requireNonNull(privateDirectory.getParent()));
-            System.out.println("Wrote metadata version " + version + " to " + backupFile + " (" + Files.size(backupFile)
-                    + " bytes).");
-        } finally {
-            Files.delete(privateDirectory);
+        Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(Setting.NAME.key(), "backup"));
+        new BackupWriter(settings, BackupDirectory.createDirectory(root)).writeBackup(verifiesExistingFiles, keptCount);
+    }
+
+    @Command(name = "list", description = "Lists the complete backups in a directory.")
+    void listBackups(@Parameters(paramLabel = "BACKUP_DIRECTORY") Path root) throws IOException {
+        BackupDirectory directory = BackupDirectory.openDirectory(root);
+        String format = "%-7s %-21s %-17s %-7s %-10s %s%n";
+        System.out.printf(format, "NUMBER", "COMPLETED", "METADATA VERSION", "TABLES", "FILES", "BYTES");
+        for (int number : directory.listBackupNumbers()) {
+            Path archive = directory.getArchivePath(number);
+            MetadataState state = StateArchive.readArchive(archive);
+            LongSummaryStatistics sizes = BackupCopier.streamFiles(state)
+                    .mapToLong(DataFile::sizeBytes)
+                    .summaryStatistics();
+            System.out.printf(
+                    format,
+                    number,
+                    Files.getLastModifiedTime(archive).toInstant().truncatedTo(ChronoUnit.SECONDS),
+                    state.getVersion(),
+                    state.getTables().count(),
+                    sizes.getCount(),
+                    sizes.getSum());
         }
     }
 
     @Command(
             name = "restore",
             description =
-                    "Prepares the empty data directory of a stopped catalog replica from a backup. Run it for every replica, as the user that runs the replica. Workers that have later metadata take precedence over the backup.")
+                    "Prepares the empty data directory of a stopped catalog replica from a backup. Run it for every replica, as the user that runs the replica. Once the cluster runs, the workers fetch the data files that they lack.")
     void restoreBackup(
             @Option(
                             names = "--data-directory",
@@ -75,11 +94,22 @@ public final class BackupCommand {
                             paramLabel = "DIRECTORY",
                             description = "The replica's setting data-directory.")
                     Path dataDirectory,
-            @Parameters(paramLabel = "BACKUP_FILE") Path backupFile)
+            @Option(
+                            names = "--new-cluster",
+                            description =
+                                    "For a cluster of empty workers, of any number and names. Without it the catalog waits for the workers that the backup names, and their later metadata takes precedence.")
+                    boolean isNewCluster,
+            @Option(
+                            names = "--number",
+                            paramLabel = "NUMBER",
+                            description = "The backup, as the command list shows it. Default: the newest.")
+                    @Nullable
+                    Integer number,
+            @Parameters(paramLabel = "BACKUP_DIRECTORY") Path root)
             throws IOException {
-        FileTrees.createPrivateDirectory(dataDirectory);
-        long version = CatalogServer.restoreStorage(dataDirectory.resolve(CatalogServer.DIRECTORY_NAME), backupFile);
-        System.out.println("Restored metadata version " + version + " into " + dataDirectory
-                + ". Start the replicas when all are restored.");
+        BackupReader backup = BackupReader.openBackup(root, number);
+        (isNewCluster ? backup.prepareNewCluster(null) : backup).seedCatalog(dataDirectory);
+        System.out.println("Restored metadata version " + backup.state().getVersion() + " into " + dataDirectory
+                + ". Start the replicas when all are restored" + (isNewCluster ? " and all workers run." : "."));
     }
 }

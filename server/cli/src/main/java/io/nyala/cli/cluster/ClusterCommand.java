@@ -1,9 +1,14 @@
 package io.nyala.cli.cluster;
 
+import io.nyala.cli.backup.BackupReader;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.ValueParsers;
+import io.nyala.metadata.state.RestoredState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,8 +63,15 @@ public final class ClusterCommand {
             @Option(
                             names = "--tls",
                             description = "Creates a certificate, and uses TLS on all ports. Only for a new cluster.")
-                    boolean tls)
-            throws IOException, InterruptedException {
+                    boolean tls,
+            @Option(
+                            names = "--restore",
+                            paramLabel = "BACKUP_DIRECTORY",
+                            description =
+                                    "Creates the cluster from the newest backup in this directory, with a new password for the administrator.")
+                    @Nullable
+                    Path backupRoot)
+            throws IOException, InterruptedException, SQLException {
         ClusterDirectory directory = new ClusterDirectory(root);
         ClusterOptions options = new ClusterOptions(
                 workerCount,
@@ -67,10 +79,17 @@ public final class ClusterCommand {
                 basePort,
                 heapSize == null ? null : parseHeapSize(heapSize),
                 settings == null ? Map.of() : settings);
+        BackupReader backup = backupRoot == null ? null : BackupReader.openBackup(backupRoot, null);
+        if (backup != null && directory.hasCluster()) {
+            throw ClusterSpec.createError(
+                    "--restore creates a new cluster, but " + directory.getRoot() + " already has one");
+        }
         if (tls) {
             directory.createCertificate();
         }
-        ClusterSpec spec = new ClusterLauncher(directory).startCluster(options);
+        ClusterSpec spec = backup == null
+                ? new ClusterLauncher(directory).startCluster(options)
+                : restoreCluster(directory, options, backup);
         List<NodeSpec> workers = spec.getNodes(NodeRole.WORKER);
         System.out.printf(
                 "The cluster in %s is serving with %d worker%s.%n",
@@ -139,6 +158,29 @@ public final class ClusterCommand {
         System.out.printf("       or:  PGPASSWORD=%s psql %s%n", password, url.replace(":" + password + "@", "@"));
         System.out.printf("  Web page: %s%n", directory.getHttpUrl(worker));
         System.out.printf("  Stop:     %s cluster stop --dir %s%n", command, directory.getRoot());
+    }
+
+    /** Returns when the workers have copied all data files. */
+    private static ClusterSpec restoreCluster(ClusterDirectory directory, ClusterOptions options, BackupReader backup)
+            throws IOException, InterruptedException, SQLException {
+        backup.checkHasDataFiles();
+        ClusterSpec spec = ClusterSpec.create(options);
+        directory.writeSpec(spec);
+        BackupReader seed = backup.prepareNewCluster(directory.readAdminPassword());
+        for (NodeSpec replica : spec.getNodes(NodeRole.CATALOG)) {
+            seed.seedCatalog(directory.getDataDirectory(replica));
+        }
+        spec = new ClusterLauncher(directory).startCluster(options);
+        String url = "jdbc:postgresql://%s:%d/%s"
+                .formatted(
+                        ClusterDirectory.HOST,
+                        spec.getNodes(NodeRole.WORKER).getFirst().getSqlPort(),
+                        ClusterDirectory.DATABASE_NAME);
+        try (Connection connection =
+                DriverManager.getConnection(url, ClusterDirectory.ADMIN_NAME, directory.readAdminPassword())) {
+            new FileHandover(connection, RestoredState.BACKUP_MEMBER_NAME).awaitCompletion("Restoring");
+        }
+        return spec;
     }
 
     private static Map<String, @Nullable Object> describeNode(ClusterDirectory directory, NodeSpec node)

@@ -1,0 +1,211 @@
+package io.nyala.storage.backup;
+
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.proto.BackupRequest;
+import io.nyala.storage.proto.BackupResponse;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.Throttle;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Has the workers copy all data files of one metadata version into a backup directory, in parallel. It pins nothing in the
+ * cluster. If a file was deleted before its turn, as after compaction, it goes on with the current version, which needs only
+ * the files that were added since. Its methods block.
+ */
+public final class BackupCopier {
+    private static final int BATCH_FILE_COUNT = 8;
+    private static final int BATCHES_PER_WORKER = 2;
+
+    /** A file that is in so many consecutive versions, and that no worker can copy, fails the backup. */
+    private static final int MAX_FAILURE_COUNT = 5;
+
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    /** The connection's own watch detects a worker that has stopped. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofHours(2);
+
+    /** Receives the progress of a round, on the calling thread. */
+    @FunctionalInterface
+    public interface ProgressListener {
+        void reportProgress(long copiedBytes, long totalBytes);
+    }
+
+    /** @param copiedCount the files that the directory lacked */
+    public record Result(MetadataState state, long copiedCount, long copiedBytes) {}
+
+    /** @param workerNames in the order in which they are asked */
+    private record FileBatch(List<FileIdentity> files, List<String> workerNames) {}
+
+    private record Outcome(FileBatch batch, List<FileIdentity> failedFiles, String problem) {}
+
+    private final RpcTransport transport;
+    private final Supplier<MembershipView> viewSource;
+    private final BackupDirectory directory;
+    private final boolean verifiesExistingFiles;
+    private final Set<FileIdentity> doneFiles = new HashSet<>();
+    private final Map<FileIdentity, Integer> failureCounts = new HashMap<>();
+    private long copiedCount;
+    private long copiedBytes;
+
+    /** @param verifiesExistingFiles whether the workers read the files that directory already has, and replace bad ones */
+    public BackupCopier(
+            RpcTransport transport,
+            Supplier<MembershipView> viewSource,
+            BackupDirectory directory,
+            boolean verifiesExistingFiles) {
+        this.transport = transport;
+        this.viewSource = viewSource;
+        this.directory = directory;
+        this.verifiesExistingFiles = verifiesExistingFiles;
+    }
+
+    public static Stream<DataFile> streamFiles(MetadataSnapshot snapshot) {
+        return snapshot.getTables()
+                .flatMap(table -> table.getManifests().stream())
+                .flatMap(manifest -> manifest.getFiles().stream());
+    }
+
+    /** Returns once every file of one result of stateSource is durable in the directory. */
+    public Result copyFiles(Supplier<MetadataState> stateSource, ProgressListener listener) throws IOException {
+        MetadataState state = stateSource.get();
+        while (!runRound(state, listener)) {
+            Throttle.sleepFor(RETRY_DELAY);
+            state = stateSource.get();
+        }
+        directory.syncDirectories();
+        return new Result(state, copiedCount, copiedBytes);
+    }
+
+    private boolean runRound(MetadataState state, ProgressListener listener) {
+        List<FileBatch> batches = planBatches(state);
+        long totalBytes = copiedBytes
+                + batches.stream()
+                        .flatMap(batch -> batch.files.stream())
+                        .mapToLong(FileIdentity::sizeBytes)
+                        .sum();
+        long workerCount = batches.stream()
+                .flatMap(batch -> batch.workerNames.stream())
+                .distinct()
+                .count();
+        List<Outcome> failures = new ArrayList<>();
+        batches.stream()
+                .gather(Gatherers.mapConcurrent((int) Math.max(1, BATCHES_PER_WORKER * workerCount), this::copyBatch))
+                .forEach(outcome -> {
+                    for (FileIdentity file : outcome.batch.files) {
+                        if (!outcome.failedFiles.contains(file)) {
+                            doneFiles.add(file);
+                            copiedCount++;
+                            copiedBytes += file.sizeBytes();
+                        }
+                    }
+                    if (!outcome.failedFiles.isEmpty()) {
+                        failures.add(outcome);
+                    }
+                    listener.reportProgress(copiedBytes, totalBytes);
+                });
+        failures.forEach(this::recordFailure);
+        return failures.isEmpty();
+    }
+
+    private List<FileBatch> planBatches(MetadataState state) {
+        Map<Integer, List<FileIdentity>> filesBySetId = new HashMap<>();
+        streamFiles(state).forEach(dataFile -> {
+            FileIdentity file = FileIdentity.of(dataFile);
+            if (!doneFiles.contains(file) && (verifiesExistingFiles || !directory.containsFile(file))) {
+                filesBySetId
+                        .computeIfAbsent(dataFile.replicaSetId(), _ -> new ArrayList<>())
+                        .add(file);
+            }
+        });
+        List<FileBatch> batches = new ArrayList<>();
+        filesBySetId.forEach((setId, files) -> files.stream()
+                .gather(Gatherers.windowFixed(BATCH_FILE_COUNT))
+                .forEach(window -> {
+                    List<String> workerNames =
+                            new ArrayList<>(state.getReplicaSet(setId).workerNames());
+                    Collections.rotate(workerNames, batches.size());
+                    batches.add(new FileBatch(window, workerNames));
+                }));
+        // Neighbouring batches have the same workers.
+        Collections.shuffle(batches);
+        return batches;
+    }
+
+    private Outcome copyBatch(FileBatch batch) {
+        List<FileIdentity> remainingFiles = batch.files;
+        StringJoiner problems = new StringJoiner("; ");
+        for (String name : batch.workerNames) {
+            if (remainingFiles.isEmpty()) {
+                break;
+            }
+            try {
+                List<Long> missingIds = requestCopies(name, remainingFiles).getMissingFileIdsList();
+                remainingFiles = remainingFiles.stream()
+                        .filter(file -> missingIds.contains(file.fileId()))
+                        .toList();
+                problems.add(name + " has no intact replica");
+            } catch (NyalaException e) {
+                problems.add(name + ": " + e.getMessage());
+            }
+        }
+        if (remainingFiles.isEmpty()) {
+            remainingFiles = batch.files.stream()
+                    .filter(file -> !directory.containsFile(file))
+                    .toList();
+            return new Outcome(
+                    batch, remainingFiles, "a worker copied it, but its " + directory.root() + " is another directory");
+        }
+        return new Outcome(batch, remainingFiles, problems.toString());
+    }
+
+    private BackupResponse requestCopies(String workerName, List<FileIdentity> files) {
+        WorkerInfo worker = viewSource.get().findWorker(workerName);
+        if (worker == null || worker.state() == WorkerState.DEAD) {
+            throw new NyalaException(SqlState.CONNECTION_FAILURE, "it is not running");
+        }
+        BackupRequest request = BackupRequest.newBuilder()
+                .setDirectory(directory.root().toString())
+                .addAllFiles(files.stream().map(FileIdentity::encode).toList())
+                .build();
+        return Futures.awaitResult(worker.getConnection(transport, Lane.BULK)
+                .request(Peers.BACKUP_MESSAGE, request, BackupResponse.parser(), REQUEST_TIMEOUT));
+    }
+
+    private void recordFailure(Outcome outcome) {
+        for (FileIdentity file : outcome.failedFiles) {
+            if (failureCounts.merge(file, 1, Integer::sum) >= MAX_FAILURE_COUNT) {
+                throw new NyalaException(
+                                SqlState.IO_ERROR,
+                                "cannot back up data file %s (%s)"
+                                        .formatted(ReplicaDirectory.getFileName(file.fileId()), outcome.problem))
+                        .withHint(
+                                "Every worker must reach the directory under the same path, and run as the user that owns it. Earlier backups are intact, and the next run keeps the files that were copied.");
+            }
+        }
+    }
+}

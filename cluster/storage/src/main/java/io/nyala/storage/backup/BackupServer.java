@@ -1,0 +1,60 @@
+package io.nyala.storage.backup;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.StorageErrors;
+import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.proto.BackupRequest;
+import io.nyala.storage.proto.BackupResponse;
+import io.nyala.storage.proto.FileCopy;
+import io.nyala.storage.transfer.Peers;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Copies this worker's replicas into a backup directory. */
+public record BackupServer(ReplicaDirectory directory, SuspectReplicas suspects) {
+    /** @param executor runs tasks that block */
+    public void registerHandler(RpcTransport transport, Executor executor) {
+        transport.registerHandler(Peers.BACKUP_MESSAGE, message -> {
+            BackupRequest request = message.parsePayload(BackupRequest.parser());
+            message.respondWhenComplete(
+                    CompletableFuture.supplyAsync(() -> copyFiles(request, message.getConnection()), executor));
+        });
+    }
+
+    private BackupResponse copyFiles(BackupRequest request, Connection client) {
+        BackupResponse.Builder response = BackupResponse.newBuilder();
+        try {
+            BackupDirectory backup = BackupDirectory.openDirectory(Path.of(request.getDirectory()));
+            for (FileCopy encodedFile : request.getFilesList()) {
+                FileIdentity file = FileIdentity.decode(encodedFile);
+                if (!client.isOpen()) {
+                    throw new NyalaException(SqlState.QUERY_CANCELED, "the backup command has ended");
+                }
+                if (!backup.hasIntactCopy(file) && !copyReplica(file, backup)) {
+                    suspects.addFile(file.fileId());
+                    response.addMissingFileIds(file.fileId());
+                }
+            }
+            return response.build();
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        }
+    }
+
+    private boolean copyReplica(FileIdentity file, BackupDirectory backup) throws IOException {
+        try {
+            return backup.addFile(file, directory.getPath(file.fileId()));
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+}

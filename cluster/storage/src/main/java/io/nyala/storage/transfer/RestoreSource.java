@@ -1,0 +1,89 @@
+package io.nyala.storage.transfer;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.proto.Acknowledgement;
+import io.nyala.storage.proto.RestoreSourceResponse;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The backup directory from which the catalog was restored. A worker fetches from it the files that no other worker has. A
+ * restored catalog replica keeps the path in its data directory, and workers ask for it. Thread-safe.
+ */
+public final class RestoreSource {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoreSource.class);
+    private static final String FILE_NAME = "restore-source";
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CACHE_DURATION = Duration.ofSeconds(3);
+
+    private final RpcTransport transport;
+    private final List<NodeAddress> catalogAddresses;
+    private long expiryNanos = System.nanoTime();
+    private Optional<BackupDirectory> directory = Optional.empty();
+
+    public RestoreSource(RpcTransport transport, List<NodeAddress> catalogAddresses) {
+        this.transport = transport;
+        this.catalogAddresses = catalogAddresses;
+    }
+
+    public static void saveSource(Path catalogDataDirectory, BackupDirectory source) throws IOException {
+        DurableFiles.replaceFile(
+                catalogDataDirectory.resolve(FILE_NAME), (source.root() + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Makes a catalog replica answer with the path that saveSource stored, if any. */
+    public static void serveSource(Path catalogDataDirectory, RpcTransport transport) throws IOException {
+        Path file = catalogDataDirectory.resolve(FILE_NAME);
+        RestoreSourceResponse response = RestoreSourceResponse.newBuilder()
+                .setDirectory(Files.exists(file) ? Files.readString(file).replaceFirst("\n$", "") : "")
+                .build();
+        transport.registerHandler(Peers.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
+    }
+
+    /** Blocks. The content of the result is not verified. */
+    Optional<Path> findFile(FileIdentity file) {
+        return findDirectory().filter(backup -> backup.containsFile(file)).map(backup -> backup.getPath(file));
+    }
+
+    private synchronized Optional<BackupDirectory> findDirectory() {
+        if (System.nanoTime() - expiryNanos >= 0) {
+            directory = catalogAddresses.stream()
+                    .map(this::requestPath)
+                    .filter(path -> !path.isEmpty())
+                    .findFirst()
+                    .map(path -> new BackupDirectory(Path.of(path)));
+            expiryNanos = System.nanoTime() + CACHE_DURATION.toNanos();
+        }
+        return directory;
+    }
+
+    private String requestPath(NodeAddress address) {
+        try {
+            return Futures.awaitResult(transport
+                            .getConnection(address, Lane.CONTROL)
+                            .request(
+                                    Peers.RESTORE_SOURCE_MESSAGE,
+                                    Acknowledgement.getDefaultInstance(),
+                                    RestoreSourceResponse.parser(),
+                                    REQUEST_TIMEOUT))
+                    .getDirectory();
+        } catch (NyalaException e) {
+            LOG.debug("Catalog replica {} did not name a backup directory: {}", address, e.getMessage());
+            return "";
+        }
+    }
+}

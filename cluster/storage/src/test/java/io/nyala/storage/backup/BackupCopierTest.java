@@ -1,0 +1,71 @@
+package io.nyala.storage.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.transfer.Peers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupCopierTest {
+    private final TestWorkers workers;
+    private final BackupDirectory backup;
+    private final BackupCopier copier;
+
+    BackupCopierTest(@TempDir Path root) throws IOException {
+        workers = new TestWorkers(root, "a", "b");
+        backup = BackupDirectory.createDirectory(root.resolve("backup"));
+        for (String name : List.of("a", "b")) {
+            TestWorkers.Worker worker = workers.getWorker(name);
+            new BackupServer(worker.directory(), worker.suspects())
+                    .registerHandler(worker.transport(), Thread::startVirtualThread);
+        }
+        Peers peers = workers.getWorker("a").peers();
+        copier = new BackupCopier(peers.transport(), peers.membership()::getView, backup, false);
+    }
+
+    @AfterEach
+    void stopWorkers() {
+        workers.close();
+    }
+
+    @Test
+    void continuesWithALaterVersionWhenAFileIsDeletedBeforeItsTurn() throws IOException {
+        long mergedId = workers.addFile("a", "b");
+        MetadataState firstState = workers.getState();
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        long replacementId = workers.addFile("a", "b");
+        workers.getWorker("a").directory().deleteFile(mergedId);
+        workers.getWorker("b").directory().deleteFile(mergedId);
+        Files.writeString(workers.getWorker("a").directory().getPath(replacementId), "corrupt");
+        Iterator<MetadataState> states = List.of(firstState, workers.getState()).iterator();
+
+        BackupCopier.Result result = copier.copyFiles(states::next, (_, _) -> {});
+
+        assertThat(result.state()).isSameAs(workers.getState());
+        assertThat(result.copiedCount()).isOne();
+        assertThat(backup.hasIntactCopy(FileIdentity.of(
+                        BackupCopier.streamFiles(result.state()).findFirst().orElseThrow())))
+                .isTrue();
+    }
+
+    @Test
+    void failsForAFileWithoutAnIntactReplica() throws IOException {
+        Files.writeString(workers.getWorker("b").directory().getPath(workers.addFile("b")), "corrupt");
+
+        assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))
+                .hasMessageContaining("b has no intact replica");
+    }
+}

@@ -1,0 +1,108 @@
+package io.nyala.cli.backup;
+
+import io.nyala.catalog.CatalogBackup;
+import io.nyala.common.DurableFiles;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.daemon.config.NetworkConfig;
+import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.Settings;
+import io.nyala.health.MembershipClient;
+import io.nyala.health.MembershipConfig;
+import io.nyala.health.ViewStore;
+import io.nyala.health.proto.Member;
+import io.nyala.metadata.store.StateArchive;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.storage.backup.BackupCopier;
+import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.FileIdentity;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Adds one backup of a running cluster to a backup directory. */
+record BackupWriter(Settings settings, BackupDirectory directory) {
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+    /** @param keptCount how many of the newest backups to keep, or null for all */
+    void writeBackup(boolean verifiesExistingFiles, @Nullable Integer keptCount) throws IOException {
+        try (FileChannel lockFile = FileChannel.open(
+                directory.root().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lockFile.tryLock() == null) {
+                throw new NyalaException(
+                        SqlState.OBJECT_IN_USE, "another backup is being written to " + directory.root());
+            }
+            BackupCopier.Result result = copyFiles(verifiesExistingFiles);
+            List<Integer> numbers = directory.listBackupNumbers();
+            int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
+            StateArchive.writeArchive(directory.getArchivePath(number), result.state());
+            System.out.printf(
+                    "Wrote backup %d, of metadata version %d, to %s: %s %d data files with %d bytes.%n",
+                    number,
+                    result.state().getVersion(),
+                    directory.root(),
+                    verifiesExistingFiles ? "verified or copied" : "copied",
+                    result.copiedCount(),
+                    result.copiedBytes());
+            if (keptCount != null) {
+                deleteOldBackups(keptCount);
+            }
+        }
+    }
+
+    private BackupCopier.Result copyFiles(boolean verifiesExistingFiles) throws IOException {
+        try (NettyTransport transport = NettyTransport.start(
+                        NetworkConfig.createFrom(settings).transport().withPort(0));
+                MembershipClient membership = new MembershipClient(
+                        transport,
+                        MembershipConfig.forObserver(settings.getValue(Setting.HEALTH_ADDRESS)),
+                        new EmptyViewStore())) {
+            membership.start();
+            AtomicLong printNanos = new AtomicLong(System.nanoTime());
+            return new BackupCopier(transport, membership::getView, directory, verifiesExistingFiles)
+                    .copyFiles(
+                            () -> CatalogBackup.fetchState(transport, settings.getValue(Setting.CATALOG_ADDRESSES)),
+                            (copiedBytes, totalBytes) -> {
+                                if (System.nanoTime() - printNanos.get() > PROGRESS_INTERVAL.toNanos()) {
+                                    printNanos.set(System.nanoTime());
+                                    System.out.printf("Copied %d of %d MiB%n", copiedBytes >> 20, totalBytes >> 20);
+                                }
+                            });
+        }
+    }
+
+    /** The archives go first, so that an interruption leaves no backup that lacks files. */
+    private void deleteOldBackups(int keptCount) throws IOException {
+        List<Integer> numbers = directory.listBackupNumbers();
+        int deletedCount = Math.max(0, numbers.size() - keptCount);
+        Set<FileIdentity> keptFiles = new HashSet<>();
+        for (int number : numbers.subList(deletedCount, numbers.size())) {
+            BackupCopier.streamFiles(StateArchive.readArchive(directory.getArchivePath(number)))
+                    .map(FileIdentity::of)
+                    .forEach(keptFiles::add);
+        }
+        for (int number : numbers.subList(0, deletedCount)) {
+            Files.delete(directory.getArchivePath(number));
+        }
+        DurableFiles.syncPath(directory.getArchiveDirectory());
+        System.out.printf(
+                "Deleted %d older backups and %d data files.%n", deletedCount, directory.retainFiles(keptFiles));
+    }
+
+    private static final class EmptyViewStore implements ViewStore {
+        @Override
+        public List<Member> loadMembers() {
+            return List.of();
+        }
+
+        @Override
+        public void saveMembers(List<Member> members) {}
+    }
+}

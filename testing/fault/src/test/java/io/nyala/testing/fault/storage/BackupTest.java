@@ -1,0 +1,130 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.cli.NyalaCommand;
+import io.nyala.cli.cluster.ClusterDirectory;
+import io.nyala.cli.cluster.Ports;
+import io.nyala.common.FileTrees;
+import io.nyala.common.PortReservation;
+import io.nyala.storage.local.Inode;
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups through the command line, of a cluster whose files compaction replaces and deletes. */
+@Timeout(240)
+class BackupTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void restoresIntoItsOwnClusterAndIntoANewOneOfAnotherSize() throws Exception {
+        Path backup = root.resolve("backup");
+        List<String> expectedSums;
+        try (StorageCluster cluster =
+                StorageCluster.start(root.resolve("original"), 3, Map.of("compaction-delay", "1s"))) {
+            String config = root.resolve("original/run/worker-1.conf").toString();
+            cluster.createShipments();
+            cluster.query("CREATE ROLE analyst; GRANT SELECT ON shipments TO analyst");
+            assertThat(runCommand("backup", "create", "--config", config, backup.toString()))
+                    .isZero();
+            Map<Path, Object> firstInodes = readInodes(backup);
+            assertThat(firstInodes).hasSize(12);
+
+            // The backup has to take these files from other workers.
+            for (Path file : cluster.listStoredFiles(cluster.getName(0))) {
+                Files.writeString(file, "corrupt");
+            }
+            cluster.query("ALTER TABLE shipments DROP PARTITION (depot = 0)");
+            cluster.query("BEGIN;" + "INSERT INTO shipments SELECT 1, 'x', 99;".repeat(4) + "COMMIT");
+            expectedSums = cluster.query(SUM_QUERY);
+            Path damaged = firstInodes.keySet().stream()
+                    .max(Comparator.comparing(Path::getFileName))
+                    .orElseThrow();
+            Files.write(damaged, new byte[(int) Files.size(damaged)]);
+            assertThat(runCommand("backup", "create", "--config", config, "--verify", "--keep", "1", backup.toString()))
+                    .isZero();
+            Map<Path, Object> secondInodes = readInodes(backup);
+            assertThat(firstInodes.entrySet().stream().filter(secondInodes.entrySet()::contains))
+                    .hasSizeBetween(10, 11);
+
+            cluster.query("DROP TABLE shipments");
+            cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
+            cluster.nodes().killAllNodes();
+            cluster.nodes().getWorkerNames().forEach(cluster.nodes()::wipeDisk);
+            cluster.nodes().wipeDisk("catalog-1");
+            String catalogDirectory =
+                    cluster.nodes().getDataDirectory("catalog-1").toString();
+            assertThat(runCommand("backup", "restore", "--data-directory", catalogDirectory, backup.toString()))
+                    .isZero();
+            cluster.nodes().startAllNodes();
+            cluster.waitUntilEveryFileHasLiveReplicas(3);
+            assertThat(cluster.query(SUM_QUERY)).isEqualTo(expectedSums);
+        }
+
+        ClusterDirectory copy = new ClusterDirectory(root.resolve("copy"));
+        try (PortReservation ports = Ports.reserveNodePorts(4)) {
+            assertThat(runCommand(
+                            "cluster",
+                            "start",
+                            "--dir",
+                            copy.getRoot().toString(),
+                            "--workers",
+                            "2",
+                            "--catalog-replicas",
+                            "1",
+                            "--heap",
+                            "512m",
+                            "--base-port",
+                            Integer.toString(ports.getBasePort()),
+                            "--set",
+                            "parent-pid=" + ProcessHandle.current().pid(),
+                            "--set",
+                            "warm-up-rounds=0",
+                            "--restore",
+                            backup.toString()))
+                    .isZero();
+            FileTrees.deleteTree(backup);
+            String url = "jdbc:postgresql://127.0.0.1:" + ports.getBasePort() + "/nyala";
+            try (Connection connection = DriverManager.getConnection(url, "admin", copy.readAdminPassword())) {
+                LocalCluster.executeSql(connection, "CREATE TABLE later AS SELECT 1 AS id");
+                assertThat(LocalCluster.executeSql(connection, "SELECT DISTINCT replicas FROM system.files"))
+                        .containsExactly(List.of("{worker-1,worker-2}"));
+                LocalCluster.executeSql(connection, "SET ROLE analyst");
+                assertThat(String.join(
+                                "|",
+                                LocalCluster.executeSql(connection, SUM_QUERY).getFirst()))
+                        .isEqualTo(expectedSums.getFirst());
+            }
+        } finally {
+            runCommand("cluster", "stop", "--dir", copy.getRoot().toString());
+        }
+    }
+
+    private static Map<Path, Object> readInodes(Path backup) throws IOException {
+        Map<Path, Object> inodes = new HashMap<>();
+        try (Stream<Path> paths = Files.walk(backup.resolve("files"))) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                inodes.put(path, Inode.readFrom(path));
+            }
+        }
+        return inodes;
+    }
+
+    private static int runCommand(String... arguments) {
+        return NyalaCommand.createCommandLine().execute(arguments);
+    }
+}
