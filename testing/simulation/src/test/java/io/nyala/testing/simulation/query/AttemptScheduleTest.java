@@ -1,0 +1,150 @@
+package io.nyala.testing.simulation.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.attempt.RunOptions;
+import io.nyala.testing.simulation.query.ModelQuery.Shape;
+import io.nyala.testing.simulation.query.QueryCluster.Run;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Schedules that follow from the code of the attempt protocol. Every run that returns rows checks them. */
+class AttemptScheduleTest {
+    private static final int WORKER_COUNT = 12;
+    private static final String COORDINATOR = "worker-0";
+    private static final Duration FAILURE_DEADLINE = Duration.ofSeconds(15);
+    private static final RunOptions ONE_ATTEMPT = new RunOptions(1, 0, true, 0, false);
+    private static final RunOptions NO_HEDGING = new RunOptions(3, 0, false, 0, false);
+    private static final RunOptions DEFAULT = new RunOptions(3, 0, true, 0, false);
+
+    enum Fault {
+        KILL,
+        PAUSE,
+        ISOLATE,
+        CANCEL
+    }
+
+    /** The network delays a message by up to 2 ms, so steps of 0.5 ms reach every phase of the protocol. */
+    @ParameterizedTest
+    @EnumSource(Fault.class)
+    void aFaultAtAnyMomentCostsOnlyTime(Fault fault) {
+        for (Shape shape : Shape.values()) {
+            for (int step = 0; step < 30; step++) {
+                QueryCluster cluster = new QueryCluster(step, WORKER_COUNT);
+                Run run = cluster.startQuery(COORDINATOR, createWideQuery(shape, step % 3 == 0 ? 9000 : 5), DEFAULT);
+                cluster.simulator.runFor(Duration.ofNanos(step * 500_000L));
+                String name = "worker-" + (1 + step % (WORKER_COUNT - 1));
+                switch (fault) {
+                    case KILL -> cluster.network.getProcess(name).killProcess();
+                    case PAUSE -> cluster.network.getProcess(name).pauseProcess();
+                    case ISOLATE -> cluster.network.isolateMachines(Set.of(name));
+                    case CANCEL -> run.cancelQuery();
+                }
+                run.awaitEnd(FAILURE_DEADLINE);
+                if (fault != Fault.CANCEL) {
+                    assertThat(run.error).as("%s at step %d", shape, step).isNull();
+                }
+                cluster.network.getProcess(name).resumeProcess();
+                awaitRelease(cluster);
+            }
+        }
+    }
+
+    @Test
+    void oneAttemptReturnsTheFailureOfAFrozenWorkerWithinTheDeadline() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.network.getProcess("worker-5").pauseProcess();
+        Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.GATHER, 5), ONE_ATTEMPT)
+                .awaitEnd(FAILURE_DEADLINE);
+        assertThat(run.error).hasMessageContaining("worker-5");
+        assertThat(run.supervisor.getAttemptCount()).isEqualTo(1);
+    }
+
+    @Test
+    void aRetryAvoidsABrokenLinkBetweenTwoWorkers() {
+        for (int seed = 0; seed < 20; seed++) {
+            QueryCluster cluster = new QueryCluster(seed, WORKER_COUNT);
+            cluster.network.addPartition((sender, receiver) ->
+                    sender.equals("worker-3") && receiver.startsWith("worker-") && !receiver.equals(COORDINATOR));
+            Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.SHUFFLE, 5), NO_HEDGING)
+                    .awaitEnd(Duration.ofSeconds(20));
+            assertThat(run.error == null || run.error.getSqlState() == SqlState.CONNECTION_FAILURE)
+                    .isTrue();
+            assertThat(run.supervisor.getAttemptCount()).isGreaterThan(1);
+        }
+    }
+
+    @Test
+    void aFailedSecondAttemptDoesNotFailTheRunningFirstOne() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.slowdowns.put("worker-5", 1000);
+        Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.GATHER, 5), DEFAULT);
+        cluster.simulator.runFor(Duration.ofMillis(12));
+        for (String name : cluster.membership.getWorkerNames()) {
+            if (!name.equals("worker-5")) {
+                cluster.scanErrors.put(name, new NyalaException(SqlState.OUT_OF_MEMORY, "no memory"));
+            }
+        }
+        run.awaitEnd(FAILURE_DEADLINE);
+        assertThat(run.error).isNull();
+        assertThat(run.supervisor.getAttemptCount()).isEqualTo(2);
+    }
+
+    @Test
+    void anErrorOfTheStatementIsNotRetried() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.scanErrors.put("worker-5", new NyalaException(SqlState.DIVISION_BY_ZERO, "division by zero"));
+        Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.SHUFFLE, 5), DEFAULT)
+                .awaitEnd(FAILURE_DEADLINE);
+        assertThat(run.error.getSqlState()).isEqualTo(SqlState.DIVISION_BY_ZERO);
+        assertThat(run.supervisor.getAttemptCount()).isEqualTo(1);
+        awaitRelease(cluster);
+    }
+
+    @Test
+    void aPauseOfTheCoordinatorMakesNoWorkerLate() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.SHUFFLE, 5), DEFAULT);
+        cluster.simulator.runFor(Duration.ofNanos(1));
+        run.process.pauseProcess();
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        run.process.resumeProcess();
+        run.awaitEnd(FAILURE_DEADLINE);
+        assertThat(run.error).isNull();
+        assertThat(run.supervisor.getAttemptCount()).isEqualTo(1);
+        assertThat(cluster.scanningWorkerNames).hasSize(2 * WORKER_COUNT);
+    }
+
+    @Test
+    void workersDropTheFragmentsOfAFrozenCoordinator() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.membership.getWorkerNames().forEach(name -> cluster.slowdowns.put(name, 1_000_000));
+        Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.SHUFFLE, 5), DEFAULT);
+        cluster.simulator.runFor(Duration.ofMillis(10));
+        assertThat(cluster.getResourceCount()).isPositive();
+        cluster.network.isolateMachines(Set.of(COORDINATOR));
+        run.process.killProcess();
+        cluster.simulator.runUntil(
+                "all fragments are dropped", FAILURE_DEADLINE, () -> cluster.getResourceCount() == 0);
+    }
+
+    static ModelQuery createWideQuery(Shape shape, int rowsPerFile) {
+        return ModelQuery.create(
+                shape,
+                WORKER_COUNT,
+                rowsPerFile,
+                IntStream.range(0, 2 * WORKER_COUNT).map(index -> index / 2).toArray());
+    }
+
+    /** Rows whose start message never arrives are kept for 35 s. */
+    static void awaitRelease(QueryCluster cluster) {
+        cluster.simulator.runUntil(
+                "no fragment or stream is left", Duration.ofSeconds(45), () -> cluster.getResourceCount() == 0);
+    }
+}

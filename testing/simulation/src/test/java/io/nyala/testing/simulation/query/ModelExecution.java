@@ -1,0 +1,163 @@
+package io.nyala.testing.simulation.query;
+
+import io.nyala.common.NyalaException;
+import io.nyala.execution.ExecutionStatistics;
+import io.nyala.execution.FragmentAssignment;
+import io.nyala.execution.QueryHandle;
+import io.nyala.execution.exchange.ExchangeSink;
+import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.metadata.DataFile;
+import io.nyala.plan.Fragment;
+import io.nyala.rpc.Scheduler;
+import io.nyala.vector.Batch;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.Vector;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * Stands in for the execution engine on one node. A scan emits rows that name their file, and every other row is passed
+ * on, so a query's result shows how often each file was counted. Work takes virtual time.
+ */
+final class ModelExecution implements QueryHandle {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+    private final Scheduler scheduler;
+    private final ToLongFunction<DataFile> scanNanos;
+    private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
+    private final List<FragmentRun> runs = new ArrayList<>();
+    private final long startNanos;
+
+    /** @param scanNanos returns the time that a file takes, or throws the error of its scan */
+    ModelExecution(Scheduler scheduler, ToLongFunction<DataFile> scanNanos, List<FragmentAssignment> fragments) {
+        this.scheduler = scheduler;
+        this.scanNanos = scanNanos;
+        this.startNanos = scheduler.getNanos();
+        fragments.forEach(fragment -> runs.add(new FragmentRun(fragment)));
+        runs.forEach(run -> scheduler.execute(run::runStep));
+    }
+
+    /** Returns the rows of file. They do not compress, so that a large file fills several frames. */
+    static long[] createRows(DataFile file) {
+        return new SplittableRandom(file.fileId()).longs(file.rowCount()).toArray();
+    }
+
+    static LongStream readRows(Batch batch) {
+        return Arrays.stream(((LongVector) batch.getColumn(0).toFlat()).values(), 0, batch.rowCount());
+    }
+
+    @Override
+    public CompletableFuture<Void> getCompletionFuture() {
+        return completionFuture;
+    }
+
+    @Override
+    public void cancelQuery(NyalaException cause) {
+        completionFuture.completeExceptionally(cause);
+    }
+
+    @Override
+    public ExecutionStatistics getStatistics() {
+        return new ExecutionStatistics(
+                0,
+                0,
+                0,
+                0,
+                runs.stream()
+                        .map(run -> new ExecutionStatistics.FragmentStatistics(
+                                run.assignment.fragment().id(), 1, 1, run.endNanos, List.of()))
+                        .toList());
+    }
+
+    private final class FragmentRun {
+        private final FragmentAssignment assignment;
+        private final ExchangeSink sink;
+        private final Deque<ScanSplit> splits = new ArrayDeque<>();
+        private final Deque<ExchangeSource> sources;
+        private long endNanos;
+
+        FragmentRun(FragmentAssignment assignment) {
+            this.assignment = assignment;
+            this.sink = assignment.sink();
+            this.sources = new ArrayDeque<>(new TreeMap<>(assignment.sources()).values());
+            assignment.splits().values().forEach(splits::addAll);
+        }
+
+        /** Reads the remote sources to their end, as a join reads its build side, and then the files. */
+        void runStep() {
+            if (completionFuture.isDone()) {
+                return;
+            }
+            try {
+                if (sink.isAbandoned() || (sources.isEmpty() && splits.isEmpty())) {
+                    finishRun();
+                } else if (!sink.getWritableFuture().isDone()) {
+                    scheduler.schedule(POLL_INTERVAL, this::runStep);
+                } else if (!sources.isEmpty()) {
+                    readSource(sources.element());
+                } else {
+                    DataFile file = splits.remove().file();
+                    scheduler.schedule(Duration.ofNanos(scanNanos.applyAsLong(file)), () -> {
+                        if (!completionFuture.isDone()) {
+                            emitRows(createRows(file));
+                            runStep();
+                        }
+                    });
+                }
+            } catch (NyalaException e) {
+                cancelQuery(e);
+            }
+        }
+
+        private void readSource(ExchangeSource source) {
+            for (Batch batch = source.pollBatch(); batch != null; batch = source.pollBatch()) {
+                emitRows(readRows(batch).toArray());
+            }
+            if (source.isFinished()) {
+                sources.remove().close();
+                scheduler.execute(this::runStep);
+            } else {
+                source.getReadyFuture().thenRunAsync(this::runStep, scheduler);
+            }
+        }
+
+        private void emitRows(long[] rows) {
+            if (assignment.fragment().output() != Fragment.Output.HASH) {
+                sink.broadcastBatch(createBatch(rows));
+                return;
+            }
+            for (int index = 0; index < sink.getReceiverCount(); index++) {
+                int receiverIndex = index;
+                long[] share = Arrays.stream(rows)
+                        .filter(row -> Math.floorMod(row, sink.getReceiverCount()) == receiverIndex)
+                        .toArray();
+                if (share.length > 0) {
+                    sink.sendBatch(receiverIndex, createBatch(share));
+                }
+            }
+        }
+
+        private void finishRun() {
+            sources.forEach(ExchangeSource::close);
+            endNanos = scheduler.getNanos() - startNanos + 1;
+            sink.finishOutput();
+            if (runs.stream().allMatch(run -> run.endNanos > 0)) {
+                completionFuture.complete(null);
+            }
+        }
+    }
+
+    private static Batch createBatch(long[] rows) {
+        return new Batch(new Vector[] {new LongVector(rows, null, rows.length)}, rows.length);
+    }
+}

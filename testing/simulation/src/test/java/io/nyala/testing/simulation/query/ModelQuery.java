@@ -1,0 +1,130 @@
+package io.nyala.testing.simulation.query;
+
+import io.nyala.coordinator.attempt.QueryRequest;
+import io.nyala.coordinator.attempt.RunOptions;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.ScanFiles;
+import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
+import java.lang.reflect.Proxy;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A plan for ModelExecution, with its files. Replica set n is the workers n, n + 1 and n + 2. */
+record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
+    enum Shape {
+        /** The scans send their rows to the coordinator. */
+        GATHER,
+        /** The scans send their rows by hash to three workers, which send them to the coordinator. */
+        SHUFFLE,
+        /** The scans send all their rows to one further fragment, as to the build side of a join. */
+        RELAY
+    }
+
+    private static final long SHUFFLE_BYTES = 24L << 20;
+
+    static ModelQuery createRandom(RandomGenerator random, int workerCount) {
+        int fileCount = 1 + random.nextInt(random.nextBoolean() ? 3 : 3 * workerCount);
+        int maxRowCount = random.nextInt(20) == 0 ? 12_000 : 20;
+        return new ModelQuery(
+                Shape.values()[random.nextInt(Shape.values().length)],
+                Stream.generate(() -> createFile(
+                                random.nextLong(1L << 40),
+                                1 + random.nextInt(maxRowCount),
+                                random.nextInt(workerCount)))
+                        .limit(fileCount)
+                        .toList(),
+                workerCount);
+    }
+
+    /** Returns a query with one file in each of replicaSetIds. */
+    static ModelQuery create(Shape shape, int workerCount, int rowsPerFile, int... replicaSetIds) {
+        return new ModelQuery(
+                shape,
+                IntStream.range(0, replicaSetIds.length)
+                        .mapToObj(index -> createFile(index + 1, rowsPerFile, replicaSetIds[index]))
+                        .toList(),
+                workerCount);
+    }
+
+    long[] getExpectedRows() {
+        return files.stream()
+                .flatMapToLong(file -> Arrays.stream(ModelExecution.createRows(file)))
+                .sorted()
+                .toArray();
+    }
+
+    QueryRequest createRequest(RunOptions options) {
+        TableMetadata table = createFake(TableMetadata.class, "getColumnMapping", _ -> new ColumnMapping(Map.of()));
+        MetadataSnapshot snapshot = createFake(
+                MetadataSnapshot.class,
+                "getReplicaSet",
+                id -> new ReplicaSet(
+                        id,
+                        IntStream.range(0, 3)
+                                .mapToObj(offset -> "worker-" + (id + offset) % workerCount)
+                                .toList(),
+                        0));
+        return new QueryRequest(
+                new PlannedQuery(createPlan(), List.of(new ScanFiles(table, files)), new IdentityHashMap<>()),
+                snapshot,
+                new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE),
+                options,
+                () -> 0);
+    }
+
+    private DistributedPlan createPlan() {
+        PlanNode scan = new PlanNode.TableScan(0, 1, "readings", List.of(), Expression.Literal.TRUE, List.of(), false);
+        List<Fragment> fragments = new ArrayList<>();
+        fragments.add(createFragment(0, createSource(1), Fragment.Placement.COORDINATOR, Fragment.Output.RESULT, 0));
+        if (shape != Shape.GATHER) {
+            long inputBytes = shape == Shape.SHUFFLE ? SHUFFLE_BYTES : 0;
+            fragments.add(
+                    createFragment(1, createSource(2), Fragment.Placement.HASH, Fragment.Output.BROADCAST, inputBytes));
+        }
+        Fragment.Output output = shape == Shape.SHUFFLE ? Fragment.Output.HASH : Fragment.Output.BROADCAST;
+        fragments.add(createFragment(fragments.size(), scan, Fragment.Placement.SOURCE, output, 0));
+        return new DistributedPlan(fragments);
+    }
+
+    private static PlanNode createSource(int fragmentId) {
+        return new PlanNode.RemoteSource(fragmentId, List.of());
+    }
+
+    private static Fragment createFragment(
+            int id, PlanNode root, Fragment.Placement placement, Fragment.Output output, long inputBytes) {
+        return new Fragment(id, root, placement, output, List.of(), inputBytes, id);
+    }
+
+    private static DataFile createFile(long fileId, int rowCount, int replicaSetId) {
+        return new DataFile(fileId, 1, rowCount, 0, replicaSetId, 0, List.of());
+    }
+
+    /** Returns an instance of type that answers only methodName, whose one parameter is an int. */
+    private static <T> T createFake(Class<T> type, String methodName, IntFunction<Object> answer) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    if (!method.getName().equals(methodName)) {
+                        throw new UnsupportedOperationException(method.getName());
+                    }
+                    return answer.apply((Integer) arguments[0]);
+                }));
+    }
+}

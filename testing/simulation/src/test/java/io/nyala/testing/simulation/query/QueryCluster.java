@@ -1,0 +1,178 @@
+package io.nyala.testing.simulation.query;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.attempt.AttemptRuntime;
+import io.nyala.coordinator.attempt.EventQueue;
+import io.nyala.coordinator.attempt.QueryEnvironment;
+import io.nyala.coordinator.attempt.QueryResult;
+import io.nyala.coordinator.attempt.QuerySupervisor;
+import io.nyala.coordinator.attempt.RunOptions;
+import io.nyala.coordinator.spool.SpoolDirectory;
+import io.nyala.health.FailureDetectorConfig;
+import io.nyala.health.MembershipClient;
+import io.nyala.rpc.Registration;
+import io.nyala.testing.simulation.MembershipCluster;
+import io.nyala.testing.simulation.SimulatedNetwork;
+import io.nyala.testing.simulation.SimulatedTransport;
+import io.nyala.testing.simulation.Simulator;
+import io.nyala.worker.FragmentHost;
+import io.nyala.worker.HostServices;
+import io.nyala.worker.exchange.ExchangeService;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/** The real supervisors, fragment hosts, exchanges and membership of several workers, around ModelExecution. */
+final class QueryCluster {
+    private static final long FILE_NANOS = 1_000_000;
+
+    private record Worker(SimulatedTransport process, FragmentHost host, AttemptRuntime runtime) {}
+
+    final Simulator simulator;
+    final SimulatedNetwork network;
+    final MembershipCluster membership;
+    /** How many times longer than usual a worker's scans take. */
+    final Map<String, Integer> slowdowns = new HashMap<>();
+    /** The error of a worker's scans. */
+    final Map<String, NyalaException> scanErrors = new HashMap<>();
+    /** The worker of each scan of a file, in order. */
+    final List<String> scanningWorkerNames = new ArrayList<>();
+
+    private final Map<String, Worker> workers = new TreeMap<>();
+    private final SpoolDirectory spools = new SpoolDirectory(Path.of("unused"), Long.MAX_VALUE);
+
+    QueryCluster(long seed, int workerCount) {
+        simulator = new Simulator(seed);
+        network = new SimulatedNetwork(simulator);
+        membership = new MembershipCluster(network, workerCount, FailureDetectorConfig.DEFAULT, true);
+        membership.startHealthService();
+        membership.getWorkerNames().forEach(this::startWorker);
+        simulator.runFor(Duration.ofSeconds(3));
+    }
+
+    /** Starts or restarts the process of a worker. */
+    void startWorker(String name) {
+        MembershipClient client = membership.startWorker(name);
+        SimulatedTransport process = network.getProcess(name);
+        FragmentHost host = new FragmentHost(new HostServices(
+                process,
+                (fragments, _) -> new ModelExecution(process, _ -> startScan(name), fragments),
+                new ExchangeService(process),
+                (_, _) -> {},
+                process));
+        workers.put(name, new Worker(process, host, new AttemptRuntime(process, client, host, 1)));
+    }
+
+    Run startQuery(String coordinatorName, ModelQuery query, RunOptions options) {
+        return new Run(workers.get(coordinatorName), query, options);
+    }
+
+    /** Returns the hosted attempts and open streams of all running processes. */
+    int getResourceCount() {
+        return workers.values().stream()
+                .filter(worker -> !worker.process().isKilled())
+                .mapToInt(worker ->
+                        worker.host().getAttemptCount() + worker.host().getOpenStreamCount())
+                .sum();
+    }
+
+    private long startScan(String name) {
+        if (scanErrors.containsKey(name)) {
+            throw scanErrors.get(name);
+        }
+        scanningWorkerNames.add(name);
+        return FILE_NANOS * slowdowns.getOrDefault(name, 1);
+    }
+
+    /** One query on its coordinator. It checks its own result. */
+    final class Run implements EventQueue {
+        final SimulatedTransport process;
+        final QuerySupervisor supervisor;
+        final long startNanos = simulator.getNanos();
+        boolean isEnded;
+        Duration elapsed;
+        NyalaException error;
+
+        private final ModelQuery query;
+        private final Queue<Runnable> events = new ArrayDeque<>();
+        private Registration timer = () -> {};
+
+        private Run(Worker coordinator, ModelQuery query, RunOptions options) {
+            this.process = coordinator.process();
+            this.query = query;
+            supervisor = new QuerySupervisor(
+                    coordinator.runtime(),
+                    new QueryEnvironment("query", this, simulator.getRandom(), spools::createSpool, _ -> {}),
+                    query.createRequest(options));
+            events.add(() -> supervisor.startQuery(supervisor.createSchedule()));
+            process.execute(this::pollSupervisor);
+        }
+
+        @Override
+        public void postEvent(Runnable event, boolean isUrgent) {
+            events.add(event);
+            if (isUrgent) {
+                process.execute(this::pollSupervisor);
+            }
+        }
+
+        /** Ends the query as a cancel request does. */
+        void cancelQuery() {
+            postEvent(
+                    () -> {
+                        throw new NyalaException(SqlState.QUERY_CANCELED, "canceled");
+                    },
+                    true);
+        }
+
+        Run awaitEnd(Duration timeout) {
+            simulator.runUntil("the query has ended", timeout, () -> isEnded);
+            return this;
+        }
+
+        private void pollSupervisor() {
+            if (isEnded) {
+                return;
+            }
+            timer.close();
+            try {
+                while (!events.isEmpty()) {
+                    events.remove().run();
+                }
+                QueryResult result = supervisor.pollResult();
+                if (result == null) {
+                    timer = process.schedule(Duration.ofNanos(supervisor.getTickNanos()), this::pollSupervisor);
+                    return;
+                }
+                checkResult(result);
+            } catch (NyalaException e) {
+                error = e;
+            }
+            isEnded = true;
+            elapsed = Duration.ofNanos(simulator.getNanos() - startNanos);
+            supervisor.close();
+        }
+
+        private void checkResult(QueryResult result) {
+            try (result) {
+                LongStream.Builder rows = LongStream.builder();
+                result.rows()
+                        .readBatches()
+                        .forEachRemaining(
+                                batch -> ModelExecution.readRows(batch).forEach(rows));
+                if (!Arrays.equals(rows.build().sorted().toArray(), query.getExpectedRows())) {
+                    throw new AssertionError("the result does not hold each row of each file exactly once");
+                }
+            }
+        }
+    }
+}
