@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -124,8 +125,22 @@ public final class FreightCommand {
                             defaultValue = "1",
                             description = "Divides the check among this many machines")
                     int shardCount,
-            @Option(names = "--shard-index", defaultValue = "0") int shardIndex) {
-        return checkAndReport(RunRecord.readFile(recordFile).selectShard(shardIndex, shardCount));
+            @Option(names = "--shard-index", defaultValue = "0") int shardIndex,
+            @Option(
+                            names = "--faulted-workers",
+                            split = ",",
+                            description =
+                                    "The indexes of the workers that a fault hit; their sessions are reported apart")
+                    @Nullable
+                    Set<Integer> faultedIndexes) {
+        RunRecord run = RunRecord.readFile(recordFile).selectShard(shardIndex, shardCount);
+        if (faultedIndexes == null) {
+            return checkAndReport(run);
+        }
+        System.out.println("Sessions on the faulted workers:");
+        int faultedStatus = checkAndReport(run.selectWorkers(faultedIndexes::contains));
+        System.out.println("Other sessions:");
+        return faultedStatus | checkAndReport(run.selectWorkers(index -> !faultedIndexes.contains(index)));
     }
 
     private static int checkAndReport(RunRecord run) {

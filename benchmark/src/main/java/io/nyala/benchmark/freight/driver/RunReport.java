@@ -38,6 +38,7 @@ public final class RunReport {
     public void printReport(PrintStream output) {
         groupQueries(measured, query -> query.queryClass() + " " + query.templateName())
                 .forEach((name, queries) -> printRow(output, name.toLowerCase(Locale.ROOT), getLatencies(queries)));
+        printBreakdowns(output);
         output.printf("p99 ms per %d s from %s:", TIMELINE_SECONDS, Instant.ofEpochMilli(run.startEpochMillis()));
         groupQueries(run.queries(), query -> (int) query.arrivalSeconds() / TIMELINE_SECONDS)
                 .values()
@@ -95,6 +96,57 @@ public final class RunReport {
                                 .count(),
                         countWrongAnswers(),
                         getP99Millis());
+    }
+
+    /** Prints the medians of the server's figures per class, and for the slowest 1% of all queries. */
+    private void printBreakdowns(PrintStream output) {
+        if (run.breakdowns().isEmpty()) {
+            return;
+        }
+        output.println("medians: " + String.join(" ", QueryBreakdown.COLUMN_NAMES));
+        groupQueries(measured, query -> query.queryClass().name().toLowerCase(Locale.ROOT))
+                .forEach((name, queries) -> printBreakdownRow(output, name, queries));
+        double p99Millis = getP99Millis();
+        List<QueryOutcome> slowQueries = measured.stream()
+                .filter(query -> query.latencyMillis() >= p99Millis)
+                .toList();
+        printBreakdownRow(output, "slowest 1%", slowQueries);
+        output.println(
+                "slowest 1% by class: " + countMostFrequent(slowQueries.stream().map(QueryOutcome::queryClass)));
+        output.println("slowest 1% by slowest worker: "
+                + countMostFrequent(findBreakdowns(slowQueries).map(QueryBreakdown::slowestNodeName)));
+        printRow(
+                output,
+                "start of 5,000 instances",
+                findBreakdowns(measured)
+                        .filter(breakdown -> breakdown.getValue("instance_count") >= 5000)
+                        .mapToDouble(breakdown -> breakdown.getValue("last_instance_start_ms"))
+                        .sorted()
+                        .toArray());
+    }
+
+    private void printBreakdownRow(PrintStream output, String name, List<QueryOutcome> queries) {
+        output.printf("%-12s", name);
+        for (String columnName : QueryBreakdown.COLUMN_NAMES) {
+            double[] values = findBreakdowns(queries)
+                    .mapToDouble(breakdown -> breakdown.getValue(columnName))
+                    .sorted()
+                    .toArray();
+            output.printf(" %7.1f", getPercentile(values, 0.5));
+        }
+        output.println();
+    }
+
+    private Stream<QueryBreakdown> findBreakdowns(List<QueryOutcome> queries) {
+        return queries.stream()
+                .flatMap(query -> Stream.ofNullable(run.breakdowns().get(query.seed())));
+    }
+
+    private static List<Map.Entry<String, Long>> countMostFrequent(Stream<?> values) {
+        return values.collect(Collectors.groupingBy(Object::toString, Collectors.counting())).entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(6)
+                .toList();
     }
 
     private Stream<String> listErrors() {

@@ -3,6 +3,7 @@ package io.nyala.benchmark.freight.driver;
 import io.nyala.benchmark.BenchmarkCluster;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
+import io.nyala.benchmark.freight.driver.SessionPool.Session;
 import io.nyala.benchmark.freight.query.FreightQuery;
 import io.nyala.benchmark.freight.query.QueryClass;
 import java.sql.Connection;
@@ -10,22 +11,16 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 
 /**
  * Sends open-loop traffic. Arrivals follow a Poisson process, with dashboards in bursts, and wait for an idle session.
@@ -33,9 +28,8 @@ import java.util.stream.IntStream;
  */
 public final class WorkloadDriver {
     private static final int DASHBOARD_BURST_SIZE = 4;
-    private static final int CONNECTING_THREAD_COUNT = 16;
-    /** An arrival that finds no session for this long counts as failed, which bounds the time of an overloaded run. */
-    private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(30);
+    /** A session that waits this long for a byte gives up its query and its connection. */
+    private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
     /** The workload specifies that a sweep runs on every node, as 5,000 or more instances. */
     private static final int SWEEP_INSTANCES_PER_NODE = 23;
 
@@ -50,23 +44,19 @@ public final class WorkloadDriver {
 
     private record Arrival(double seconds, QueryClass queryClass, long seed) {}
 
-    private record Session(int index, Connection connection) {}
-
     private final FreightData data;
     private final Target target;
     private final TrafficOptions options;
     private final WriteTraffic writes;
-    private final BlockingQueue<Session> idleSessions = new LinkedBlockingQueue<>();
+    private final SessionPool sessions;
+    private final List<String> workerUrls;
+    private final long runId = System.currentTimeMillis();
     private final Queue<QueryOutcome> outcomes = new ConcurrentLinkedQueue<>();
     private volatile boolean stopped;
 
     /** Spreads the sessions over the Nyala workers at urls. */
     public WorkloadDriver(FreightData data, List<String> urls, TrafficOptions options) {
-        this(
-                data,
-                sessionIndex -> BenchmarkCluster.openConnection(urls.get(sessionIndex % urls.size())),
-                urls,
-                options);
+        this(data, sessionIndex -> openConnection(urls.get(sessionIndex % urls.size())), urls, options);
     }
 
     /** @param writeUrls the Nyala workers that take the writes, or none if target is another engine */
@@ -74,12 +64,14 @@ public final class WorkloadDriver {
         this.data = data;
         this.target = target;
         this.options = options;
+        this.sessions = new SessionPool(target, options);
+        this.workerUrls = writeUrls;
         this.writes = new WriteTraffic(data, writeUrls);
     }
 
     public RunRecord runWorkload() throws SQLException, InterruptedException, ExecutionException {
         writes.resetTables();
-        openSessions();
+        sessions.openSessions();
         List<Arrival> arrivals = drawArrivals();
         int sentCount = 0;
         long startEpochMillis = System.currentTimeMillis();
@@ -103,8 +95,9 @@ public final class WorkloadDriver {
                 queryExecutor.execute(() -> outcomes.add(runQuery(arrival, dueNanos)));
             }
         }
-        for (Session session : idleSessions) {
-            session.connection().close();
+        Map<Long, QueryBreakdown> breakdowns;
+        try (sessions) {
+            breakdowns = readBreakdowns();
         }
         if (outcomes.size() != sentCount) {
             throw new IllegalStateException(
@@ -118,7 +111,8 @@ public final class WorkloadDriver {
                 startEpochMillis,
                 options.warmupSeconds,
                 List.copyOf(outcomes),
-                List.copyOf(writes.outcomes));
+                List.copyOf(writes.outcomes),
+                breakdowns);
     }
 
     public boolean hasOutcomes() {
@@ -145,26 +139,22 @@ public final class WorkloadDriver {
         return (double) (System.nanoTime() - startNanos) / 1e6;
     }
 
-    private void openSessions() throws InterruptedException, ExecutionException {
-        try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
-            List<Future<Session>> sessions = new ArrayList<>(executor.invokeAll(IntStream.range(0, options.sessionCount)
-                    .<Callable<Session>>mapToObj(index -> () -> openSession(index))
-                    .toList()));
-            Collections.shuffle(sessions, new SplittableRandom(options.seed));
-            for (Future<Session> session : sessions) {
-                idleSessions.add(session.get());
-            }
-        }
+    private static Connection openConnection(String url) throws SQLException {
+        Connection connection = BenchmarkCluster.openConnection(url);
+        connection.setNetworkTimeout(Runnable::run, (int) NETWORK_TIMEOUT.toMillis());
+        return connection;
     }
 
-    private Session openSession(int index) throws SQLException {
-        Connection connection = target.openSession(index);
-        try (Statement statement = connection.createStatement()) {
-            for (String setting : options.settings) {
-                statement.execute("SET " + setting);
-            }
+    private Map<Long, QueryBreakdown> readBreakdowns() throws SQLException, InterruptedException {
+        if (workerUrls.isEmpty()) {
+            return Map.of();
         }
-        return new Session(index, connection);
+        Session session = sessions.takeSession();
+        try {
+            return QueryBreakdown.readBreakdowns(session.connection(), runId);
+        } finally {
+            sessions.returnSession(session);
+        }
     }
 
     private List<Arrival> drawArrivals() {
@@ -197,19 +187,18 @@ public final class WorkloadDriver {
             case SHIPMENTS -> writes.shipmentWrites;
             case SENSOR_READINGS -> writes.partitionLoads;
         };
-        String sql = target.formatSql(query);
+        String sql = QueryBreakdown.formatTag(runId, arrival.seed()) + target.formatSql(query);
         if (arrival.queryClass() == QueryClass.SWEEP && data.hasAllTables) {
             sql = "SET LOCAL instances_per_node = %d; SET LOCAL node_opening_micros = 0; %s"
                     .formatted(SWEEP_INSTANCES_PER_NODE, sql);
         }
         int minWriteCount = 0;
+        int workerIndex = -1;
         List<String> rows = List.of();
         String error = null;
         try {
-            Session session = idleSessions.poll(SESSION_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-            if (session == null) {
-                throw new SQLException("no session became idle within " + SESSION_TIMEOUT.toSeconds() + " s");
-            }
+            Session session = sessions.takeSession();
+            workerIndex = session.index() % Math.max(1, workerUrls.size());
             minWriteCount = counter.acknowledgedCount.get();
             rows = executeQuery(session, sql);
         } catch (SQLException | InterruptedException e) {
@@ -224,10 +213,10 @@ public final class WorkloadDriver {
                 AnswerChecker.computeDigest(rows),
                 minWriteCount,
                 counter.sentCount.get(),
+                workerIndex,
                 error);
     }
 
-    /** A session whose connection has broken moves to the next worker. */
     private List<String> executeQuery(Session session, String sql) throws SQLException {
         try (Statement statement = session.connection().createStatement()) {
             boolean hasRows = statement.execute(sql);
@@ -236,7 +225,7 @@ public final class WorkloadDriver {
             }
             return AnswerChecker.readRows(statement.getResultSet());
         } finally {
-            idleSessions.add(session.connection().isClosed() ? openSession(session.index() + 1) : session);
+            sessions.returnSession(session);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.nyala.execution.task;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.PriorityQueue;
@@ -17,6 +19,7 @@ public final class TaskScheduler implements AutoCloseable {
     private static final long DELAY_PER_CPU_NANO = 4;
     private static final long MAX_DELAY_NANOS = 400_000_000;
     private static final long STACK_BYTES = 8 << 20;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final int threadCount;
     private final ReentrantLock lock = new ReentrantLock();
@@ -130,8 +133,12 @@ public final class TaskScheduler implements AutoCloseable {
             boolean isRunnable = false;
             if (task != null) {
                 long startNanos = System.nanoTime();
+                long startCpuNanos = THREADS.getCurrentThreadCpuTime();
                 isRunnable = task.runTimeSlice(startNanos + TIME_SLICE_NANOS);
-                task.getQueue().cpuNanos.addAndGet(System.nanoTime() - startNanos);
+                long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+                task.getQueue().cpuNanos.addAndGet(cpuNanos);
+                // The rest of the slice went to other threads, to collections or to the host of a virtual machine.
+                task.getQueue().queuedNanos.addAndGet(Math.max(0, System.nanoTime() - startNanos - cpuNanos));
             }
             while (thread.isIdle) {
                 LockSupport.park(this);

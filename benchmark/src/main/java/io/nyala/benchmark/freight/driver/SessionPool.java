@@ -1,0 +1,98 @@
+package io.nyala.benchmark.freight.driver;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** The analysts' sessions. One whose connection breaks or times out reconnects to another worker, as a client would. */
+final class SessionPool implements AutoCloseable {
+    /** An arrival that finds no session for this long counts as failed, which bounds the time of an overloaded run. */
+    private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final int CONNECTING_THREAD_COUNT = 16;
+
+    /** @param index the argument of Target.openSession */
+    record Session(int index, Connection connection) {}
+
+    private final WorkloadDriver.Target target;
+    private final TrafficOptions options;
+    private final BlockingQueue<Session> idleSessions = new LinkedBlockingQueue<>();
+    private volatile boolean isClosed;
+
+    SessionPool(WorkloadDriver.Target target, TrafficOptions options) {
+        this.target = target;
+        this.options = options;
+    }
+
+    void openSessions() throws InterruptedException, ExecutionException {
+        try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
+            List<Future<Session>> sessions = new ArrayList<>(executor.invokeAll(IntStream.range(0, options.sessionCount)
+                    .<Callable<Session>>mapToObj(index -> () -> openSession(index))
+                    .toList()));
+            Collections.shuffle(sessions, new SplittableRandom(options.seed));
+            for (Future<Session> session : sessions) {
+                idleSessions.add(session.get());
+            }
+        }
+    }
+
+    Session takeSession() throws InterruptedException, SQLException {
+        Session session = idleSessions.poll(SESSION_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        if (session == null) {
+            throw new SQLException("no session became idle within " + SESSION_TIMEOUT.toSeconds() + " s");
+        }
+        return session;
+    }
+
+    void returnSession(Session session) throws SQLException {
+        if (session.connection().isClosed()) {
+            Thread.startVirtualThread(() -> reconnectSession(session.index()));
+        } else {
+            idleSessions.add(session);
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        isClosed = true;
+        for (Session session : idleSessions) {
+            session.connection().close();
+        }
+    }
+
+    private void reconnectSession(int formerIndex) {
+        for (int index = formerIndex + 1; !isClosed; index++) {
+            try {
+                idleSessions.add(openSession(index));
+                return;
+            } catch (SQLException _) {
+                WorkloadDriver.sleepUntil(
+                        System.nanoTime() + Duration.ofMillis(200).toNanos());
+            }
+        }
+    }
+
+    private Session openSession(int index) throws SQLException {
+        Connection connection = target.openSession(index);
+        try (Statement statement = connection.createStatement()) {
+            for (String setting : options.settings) {
+                statement.execute("SET " + setting);
+            }
+        }
+        return new Session(index, connection);
+    }
+}
