@@ -4,6 +4,7 @@ import java.util.Arrays;
 
 /** PostgreSQL error codes. Constants are in code order. */
 public enum SqlState {
+    WARNING("01000"),
     CONNECTION_FAILURE("08006"),
     PROTOCOL_VIOLATION("08P01"),
     FEATURE_NOT_SUPPORTED("0A000"),

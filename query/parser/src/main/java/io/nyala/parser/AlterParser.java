@@ -9,6 +9,7 @@ import io.nyala.parser.ast.SqlExpression.ConstantKind;
 import io.nyala.parser.ast.Statement;
 import io.nyala.parser.ast.Statement.ObjectKind;
 import io.nyala.parser.ast.TypeName;
+import java.util.Map;
 
 /** Parses ALTER. */
 final class AlterParser {
@@ -51,7 +52,10 @@ final class AlterParser {
             case "alter" -> parseAlterColumn(tokens);
             default -> {
                 tokens.expectTokens("files", "from");
-                yield new AlterAction.ImportFiles(tokens.readText(Kind.STRING), tokens.acceptToken("move"));
+                yield new AlterAction.ImportFiles(
+                        tokens.readText(Kind.STRING),
+                        tokens.isAt("(") ? CopyParser.parseOptionList(tokens) : Map.of(),
+                        tokens.acceptToken("move"));
             }
         };
     }

@@ -69,7 +69,7 @@ class SqlParserTest {
                 .startsWith(
                         new AlterAction.DropColumn("partition", false, false),
                         new AlterAction.RenameColumn("a", "b"),
-                        new AlterAction.ImportFiles("x/y", true));
+                        new AlterAction.ImportFiles("x/y", Map.of(), true));
         assertThat(((AlterAction.DropPartition) alter.actions().getLast()).filters())
                 .extracting(filter -> filter.columnName() + filter.operator())
                 .containsExactly("day<", "r=");

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -36,6 +37,12 @@ public final class NyalaCommand {
     private NyalaCommand() {}
 
     public static void main(String[] arguments) {
+        // The JVM puts U+FFFD for the bytes that the locale's encoding does not allow.
+        if (Arrays.stream(arguments).anyMatch(argument -> argument.indexOf('\uFFFD') >= 0)) {
+            System.err.println("error: an argument is not valid text in the locale's encoding, "
+                    + System.getProperty("native.encoding"));
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         System.exit(createCommandLine().execute(arguments));
     }
 

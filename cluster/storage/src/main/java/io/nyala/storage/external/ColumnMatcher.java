@@ -8,20 +8,24 @@ import io.nyala.parquet.footer.FileSchema;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Pairs the columns of a file with those of a table by name: exactly if possible, and otherwise by normalizeName. */
+/**
+ * Pairs the columns of a file with those of a table by name: exactly if possible, then by normalizeName, and then also
+ * without underscores, so that deviceId matches device_id.
+ */
 public final class ColumnMatcher {
-    private static final int MAX_NAME_BYTES = 63;
+    static final int MAX_NAME_BYTES = 63;
     private static final Pattern WHITE_SPACE = Pattern.compile("\\R|\\h");
 
     private ColumnMatcher() {}
@@ -39,30 +43,20 @@ public final class ColumnMatcher {
 
     /** Returns, in the order of columns, the index in names of each column that has a match. */
     public static Map<Column, Integer> matchNames(List<String> names, List<Column> columns) {
-        Set<String> columnNames = columns.stream().map(Column::name).collect(Collectors.toSet());
-        Map<String, List<Integer>> exactIndexes =
-                IntStream.range(0, names.size()).boxed().collect(Collectors.groupingBy(names::get));
-        Map<String, List<Integer>> looseIndexes = IntStream.range(0, names.size())
-                .boxed()
-                .filter(index -> !columnNames.contains(names.get(index)))
-                .collect(Collectors.groupingBy(index -> normalizeName(names.get(index))));
-        Map<Column, Integer> indexes = new LinkedHashMap<>();
-        for (Column column : columns) {
-            List<Integer> matches = Objects.requireNonNullElseGet(
-                    exactIndexes.get(column.name()),
-                    () -> looseIndexes.getOrDefault(normalizeName(column.name()), List.of()));
-            if (matches.size() > 1 || !Collections.disjoint(indexes.values(), matches)) {
-                throw new NyalaException(
-                        SqlState.AMBIGUOUS_COLUMN, "the match for column \"" + column.name() + "\" is ambiguous");
-            } else if (!matches.isEmpty()) {
-                indexes.put(column, matches.getFirst());
-            }
-        }
-        return indexes;
+        Map<Column, Integer> indexes = new HashMap<>();
+        addMatches(names, columns, UnaryOperator.identity(), indexes);
+        addMatches(names, columns, ColumnMatcher::normalizeName, indexes);
+        addMatches(names, columns, name -> normalizeName(name).replace("_", ""), indexes);
+        Map<Column, Integer> orderedIndexes = new LinkedHashMap<>();
+        columns.stream()
+                .filter(indexes::containsKey)
+                .forEach(column -> orderedIndexes.put(column, indexes.get(column)));
+        return orderedIndexes;
     }
 
-    /** Throws if nothing matches, or if a match is nested. A file's other columns are left out. */
-    public static Map<Column, FileColumn.Supported> matchColumns(FileSchema schema, List<Column> columns) {
+    /** Throws if nothing matches, if a match is nested, or if coverage does not allow the file's other columns. */
+    public static Map<Column, FileColumn.Supported> matchColumns(
+            FileSchema schema, List<Column> columns, ColumnCoverage coverage) {
         List<String> names = schema.columns().stream().map(FileColumn::name).toList();
         Map<Column, FileColumn.Supported> matches = new LinkedHashMap<>();
         matchNames(names, columns)
@@ -71,7 +65,13 @@ public final class ColumnMatcher {
         if (matches.isEmpty()) {
             throw new NyalaException(SqlState.UNDEFINED_COLUMN, "none of its columns " + names + " is in the table");
         }
+        coverage.checkSchema(schema, new HashSet<>(matches.values()));
         return matches;
+    }
+
+    public static NyalaException addColumnName(String name, NyalaException error) {
+        return new NyalaException(error.getSqlState(), "column \"" + name + "\": " + error.getMessage(), error)
+                .withHint(error.getHint());
     }
 
     public static FileColumn.Supported requireSupported(FileColumn column) {
@@ -83,5 +83,26 @@ public final class ColumnMatcher {
                                 "column \"" + name + "\" is " + description + ", which is not supported")
                         .withHint("A table without this column can load the rest of the file.");
         };
+    }
+
+    /** Adds to indexes the pairs with equal keys among the names and columns that it does not have yet. */
+    private static void addMatches(
+            List<String> names, List<Column> columns, UnaryOperator<String> keyFunction, Map<Column, Integer> indexes) {
+        Set<Integer> usedIndexes = new HashSet<>(indexes.values());
+        Map<String, List<Integer>> indexesByKey = IntStream.range(0, names.size())
+                .filter(index -> !usedIndexes.contains(index))
+                .boxed()
+                .collect(Collectors.groupingBy(index -> keyFunction.apply(names.get(index))));
+        for (Column column : columns) {
+            List<Integer> matches = indexesByKey.isEmpty() || indexes.containsKey(column)
+                    ? null
+                    : indexesByKey.get(keyFunction.apply(column.name()));
+            if (matches != null && (matches.size() > 1 || !usedIndexes.add(matches.getFirst()))) {
+                throw new NyalaException(
+                        SqlState.AMBIGUOUS_COLUMN, "the match for column \"" + column.name() + "\" is ambiguous");
+            } else if (matches != null) {
+                indexes.put(column, matches.getFirst());
+            }
+        }
     }
 }

@@ -18,6 +18,7 @@ import io.nyala.storage.write.WriteLayout;
 import io.nyala.vector.Batch;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Values;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,11 @@ final class FileInspector {
 
     /** @param keyValues the one nullable value of each partition key column that the file contains */
     record Inspection(
-            long rowCount, ColumnMapping mapping, Map<Column, Object> keyValues, WriteStatistics statistics) {}
+            long rowCount,
+            ColumnMapping mapping,
+            Map<Column, Object> keyValues,
+            WriteStatistics statistics,
+            List<String> warnings) {}
 
     private final ParquetInput input;
     private final ParquetFooter footer;
@@ -40,12 +45,19 @@ final class FileInspector {
         footer = FooterParser.readFooter(input);
     }
 
-    static Inspection inspectFile(ParquetInput input, WriteLayout layout) {
-        return new FileInspector(input).inspectColumns(layout);
+    /** @param excludedNames as in ColumnCoverage */
+    static Inspection inspectFile(ParquetInput input, WriteLayout layout, List<String> excludedNames) {
+        return new FileInspector(input).inspectColumns(layout, excludedNames);
     }
 
-    private Inspection inspectColumns(WriteLayout layout) {
-        Map<Column, FileColumn.Supported> matches = ColumnMatcher.matchColumns(footer.schema(), layout.columns());
+    private Inspection inspectColumns(WriteLayout layout, List<String> excludedNames) {
+        List<String> warnings = new ArrayList<>();
+        ColumnCoverage coverage = new ColumnCoverage(excludedNames, warnings::add);
+        Map<Column, FileColumn.Supported> matches =
+                ColumnMatcher.matchColumns(footer.schema(), layout.columns(), coverage);
+        coverage.reportMissingColumns(
+                layout.columns(),
+                column -> matches.containsKey(column) || layout.partitionKey().contains(column));
         StatisticsCollector collector = new StatisticsCollector(layout.columns());
         Map<Integer, String> namesByColumnId = new HashMap<>();
         for (Column column : layout.columns()) {
@@ -62,13 +74,14 @@ final class FileInspector {
                 throw ValueValidator.createNullError(column);
             }
         }
-        return new Inspection(footer.getRowCount(), new ColumnMapping(namesByColumnId), keyValues, collector.build());
+        return new Inspection(
+                footer.getRowCount(), new ColumnMapping(namesByColumnId), keyValues, collector.build(), warnings);
     }
 
     private void readColumn(Column column, FileColumn.Supported source, Consumer<FlatVector> consumer) {
         ColumnReader reader;
         try {
-            reader = new ColumnReader(source, column.type());
+            reader = new ColumnReader(source, column.type(), true);
         } catch (NyalaException e) {
             throw e.withHint(REWRITE_HINT);
         }

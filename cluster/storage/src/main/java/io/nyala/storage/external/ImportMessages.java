@@ -13,8 +13,10 @@ import io.nyala.storage.proto.LinkImportResponse;
 import io.nyala.storage.write.WriteLayout;
 import io.nyala.vector.ValueCodec;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Conversions to and from the messages of IMPORT FILES. */
 final class ImportMessages {
@@ -54,6 +56,7 @@ final class ImportMessages {
     static final class ResponseBuilder {
         private final LinkImportResponse.Builder response = LinkImportResponse.newBuilder();
         private final Map<ColumnMapping, Integer> mappingIndexes = new HashMap<>();
+        private final Set<String> warnings = new LinkedHashSet<>();
         private WriteStatistics statistics = WriteStatistics.EMPTY;
 
         synchronized void addFile(ImportLink link, Inspection inspection) {
@@ -70,6 +73,7 @@ final class ImportMessages {
                     .forEach(
                             (column, value) -> file.putKeyValuesByColumnId(column.id(), ValueCodec.encodeValue(value)));
             response.addFiles(file);
+            warnings.addAll(inspection.warnings());
             if (link.getStatisticsWeight() > 0) {
                 statistics =
                         statistics.mergeStatistics(multiplyCounts(inspection.statistics(), link.getStatisticsWeight()));
@@ -78,6 +82,7 @@ final class ImportMessages {
 
         synchronized LinkImportResponse build() {
             return response.setStatistics(FileCodec.encodeStatistics(statistics))
+                    .addAllWarnings(warnings)
                     .build();
         }
 

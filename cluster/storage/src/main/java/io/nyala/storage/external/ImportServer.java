@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,7 @@ import java.util.stream.IntStream;
 public final class ImportServer {
     private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
 
-    private record InspectionKey(Inode inode, WriteLayout layout) {}
+    private record InspectionKey(Inode inode, WriteLayout layout, List<String> excludedNames) {}
 
     @FunctionalInterface
     private interface FileTask<T> {
@@ -111,8 +112,9 @@ public final class ImportServer {
             if (!root.startsWith(base)) {
                 throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "it leads out of the import directory");
             }
+            List<String> warnings = new ArrayList<>();
             List<SourceFile> files =
-                    Futures.awaitResult(CompletableFuture.supplyAsync(() -> listTree(root), fileExecutor));
+                    Futures.awaitResult(CompletableFuture.supplyAsync(() -> listTree(root, warnings), fileExecutor));
             ImportEntry[] entries = new ImportEntry[files.size()];
             runInParallel(
                     files,
@@ -128,15 +130,16 @@ public final class ImportServer {
             return ListImportResponse.newBuilder()
                     .setPathExists(true)
                     .addAllEntries(List.of(entries))
+                    .addAllWarnings(warnings)
                     .build();
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(relativePath, e);
         }
     }
 
-    private static List<SourceFile> listTree(Path root) {
+    private static List<SourceFile> listTree(Path root, List<String> warnings) {
         try {
-            return SourceTree.listFiles(root, Set.of());
+            return SourceTree.listFiles(root, Set.of(), warnings::add);
         } catch (IOException e) {
             throw new NyalaException(SqlState.IO_ERROR, e.toString(), e);
         }
@@ -152,7 +155,8 @@ public final class ImportServer {
                 try {
                     Inode inode = linkFile(link);
                     if (link.getShouldInspect()) {
-                        response.addFile(link, inspectFile(directory.getPath(link.getFileId()), inode, layout));
+                        InspectionKey key = new InspectionKey(inode, layout, request.getExcludedNamesList());
+                        response.addFile(link, inspectFile(directory.getPath(link.getFileId()), key));
                     }
                 } catch (IOException | NyalaException e) {
                     throw StorageErrors.addFileName(link.getEntry().getPath(), e);
@@ -221,12 +225,11 @@ public final class ImportServer {
         return new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "it changed during the import");
     }
 
-    private Inspection inspectFile(Path path, Inode inode, WriteLayout layout) throws IOException {
-        InspectionKey key = new InspectionKey(inode, layout);
+    private Inspection inspectFile(Path path, InspectionKey key) throws IOException {
         Inspection inspection = inspections.getIfPresent(key);
         if (inspection == null) {
             try (ChannelInput input = new ChannelInput(path)) {
-                inspection = FileInspector.inspectFile(input, layout);
+                inspection = FileInspector.inspectFile(input, key.layout, key.excludedNames);
             }
             inspections.put(key, inspection);
         }

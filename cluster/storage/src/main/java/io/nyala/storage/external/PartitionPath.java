@@ -1,5 +1,7 @@
 package io.nyala.storage.external;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
 import io.nyala.vector.DataType;
 import java.net.URLDecoder;
@@ -16,9 +18,10 @@ public final class PartitionPath {
     private static final String NULL_MARKER = "__HIVE_DEFAULT_PARTITION__";
     private static final Pattern LITERAL_PERCENT = Pattern.compile("%(?![0-9A-Fa-f]{2})");
 
-    /** Converts text to a boxed value of type, or throws NyalaException. */
+    /** Converts text to a boxed value of type or to NULL, or throws NyalaException. */
     @FunctionalInterface
     public interface ValueParser {
+        @Nullable
         Object parseValue(DataType type, String text);
     }
 
@@ -43,28 +46,52 @@ public final class PartitionPath {
         return assignments;
     }
 
-    /** Returns the nullable value that filePath gives to each of columns that it names. It ignores other names. */
-    public static Map<Column, Object> parseValues(String filePath, List<Column> columns, ValueParser parser) {
-        List<Assignment> assignments = parseAssignments(filePath);
-        List<String> names = assignments.stream().map(Assignment::name).toList();
+    /** Throws unless each directory of pathInTree names one of columns, or coverage allows it not to. */
+    public static void checkNames(String pathInTree, List<Column> columns, ColumnCoverage coverage) {
+        List<String> names = getNames(parseAssignments(pathInTree));
+        coverage.checkInputNames(names, ColumnMatcher.matchNames(names, columns).values());
+    }
+
+    /** Returns the nullable value that assignments give to each of columns that they name. It ignores other names. */
+    public static Map<Column, Object> parseValues(
+            List<Assignment> assignments, List<Column> columns, ValueParser parser) {
         Map<Column, Object> values = new HashMap<>();
-        ColumnMatcher.matchNames(names, columns).forEach((column, index) -> {
-            String text = assignments.get(index).text();
-            boolean isNull =
-                    text == null || (!column.type().kind().isCharacter() && (text.equals("NULL") || text.isEmpty()));
-            if (isNull && column.notNull()) {
+        ColumnMatcher.matchNames(getNames(assignments), columns).forEach((column, index) -> {
+            Object value = parseValue(column, assignments.get(index).text(), parser);
+            if (value == null && column.notNull()) {
                 throw ValueValidator.createNullError(column);
             }
-            values.put(column, isNull || text == null ? null : parser.parseValue(column.type(), text));
+            values.put(column, value);
         });
         return values;
     }
 
-    private static String decodeEscapes(String text) {
-        if (text.indexOf('%') < 0) {
-            return text;
+    private static @Nullable Object parseValue(Column column, @Nullable String text, ValueParser parser) {
+        if (text == null || (!column.type().kind().isCharacter() && (text.equals("NULL") || text.isEmpty()))) {
+            return null;
         }
-        return URLDecoder.decode(
-                LITERAL_PERCENT.matcher(text).replaceAll("%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+        try {
+            return parser.parseValue(column.type(), text);
+        } catch (NyalaException e) {
+            throw ColumnMatcher.addColumnName(column.name(), e);
+        }
+    }
+
+    private static List<String> getNames(List<Assignment> assignments) {
+        return assignments.stream().map(Assignment::name).toList();
+    }
+
+    /** The JDK puts U+FFFD for the bytes of a file name or of an escape that it cannot decode. */
+    private static String decodeEscapes(String text) {
+        String decoded = text.indexOf('%') < 0
+                ? text
+                : URLDecoder.decode(
+                        LITERAL_PERCENT.matcher(text).replaceAll("%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+        if (decoded.indexOf('\uFFFD') >= 0 || decoded.indexOf(0) >= 0) {
+            throw new NyalaException(
+                    SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                    "\"" + text + "\" in a directory name is not valid UTF-8 text, or contains a zero byte");
+        }
+        return decoded;
     }
 }

@@ -91,16 +91,19 @@ public final class TableImport {
     public Change.AddFiles importFiles(ImportOptions options) {
         String path = normalizePath(options.path());
         Map<String, ListImportResponse> listings = listFiles(path);
+        ColumnCoverage coverage = options.coverage();
+        listings.values().forEach(listing -> listing.getWarningsList().forEach(coverage.warningSink()));
         List<Candidate> candidates = mergeListings(path, listings);
         List<Map<Column, Object>> pathValues = candidates.stream()
-                .map(candidate -> parsePathValues(candidate.entry.getPath()))
+                .map(candidate -> parsePathValues(path, candidate.entry.getPath(), coverage))
                 .toList();
-        Map<String, LinkImportRequest> requests = createLinkRequests(candidates, options.isMove());
+        Map<String, LinkImportRequest> requests = createLinkRequests(candidates, options);
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;
         for (LinkImportResponse response : sendRequests(
                         Peers.LINK_IMPORT_MESSAGE, requests, LinkImportResponse.parser())
                 .values()) {
+            response.getWarningsList().forEach(coverage.warningSink());
             statistics = statistics.mergeStatistics(FileCodec.decodeStatistics(response.getStatistics()));
             List<ColumnMapping> mappings = response.getMappingsList().stream()
                     .map(mapping -> new ColumnMapping(mapping.getNamesByColumnIdMap()))
@@ -215,16 +218,18 @@ public final class TableImport {
      * The user may overwrite a source in place, and with it every replica that is linked to it. Unless isMove, one holder
      * therefore copies it. A file with fewer than minimumCount holders gets such a copy on another worker anyway.
      */
-    private Map<String, LinkImportRequest> createLinkRequests(List<Candidate> candidates, boolean isMove) {
+    private Map<String, LinkImportRequest> createLinkRequests(List<Candidate> candidates, ImportOptions options) {
         Map<Content, Integer> countsByContent = new HashMap<>();
         candidates.forEach(candidate -> countsByContent.merge(new Content(candidate.entry), 1, Integer::sum));
-        LinkImportRequest template = ImportMessages.encodeLayout(WriteLayout.of(table));
+        LinkImportRequest template = ImportMessages.encodeLayout(WriteLayout.of(table)).toBuilder()
+                .addAllExcludedNames(options.coverage().excludedNames())
+                .build();
         Map<String, LinkImportRequest.Builder> builders = new HashMap<>();
         for (int index = 0; index < candidates.size(); index++) {
             Candidate candidate = candidates.get(index);
             String inspectorName = candidate.holderNames.get(
                     Math.floorMod(candidate.entry.getChecksum(), candidate.holderNames.size()));
-            boolean needsCopy = !isMove && candidate.holderNames.size() >= minimumCount;
+            boolean needsCopy = !options.isMove() && candidate.holderNames.size() >= minimumCount;
             Integer weight = countsByContent.remove(new Content(candidate.entry));
             for (String holderName : candidate.holderNames) {
                 builders.computeIfAbsent(holderName, _ -> template.toBuilder())
@@ -241,9 +246,11 @@ public final class TableImport {
                         Map.Entry::getKey, entry -> entry.getValue().build()));
     }
 
-    private Map<Column, Object> parsePathValues(String path) {
+    private Map<Column, Object> parsePathValues(String rootPath, String path, ColumnCoverage coverage) {
         try {
-            Map<Column, Object> values = PartitionPath.parseValues(path, table.getColumns(), parser);
+            PartitionPath.checkNames(path.substring(rootPath.length()), table.getColumns(), coverage);
+            Map<Column, Object> values =
+                    PartitionPath.parseValues(PartitionPath.parseAssignments(path), table.getColumns(), parser);
             for (Column column : values.keySet()) {
                 if (!table.getPartitionKey().contains(column)) {
                     throw new NyalaException(

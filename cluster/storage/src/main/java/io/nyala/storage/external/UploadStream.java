@@ -3,6 +3,7 @@ package io.nyala.storage.external;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ChannelInput;
+import io.nyala.storage.external.PartitionPath.Assignment;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -12,11 +13,13 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Several files in one COPY stream, as nyala load sends them. Each has a marker, its relative path, its size and its
- * bytes. A zero marker ends the stream.
+ * Several files in one COPY stream, as nyala load sends them. Each has a marker, its relative path, its size, the
+ * values of its directories, and its bytes. A zero marker ends the stream.
  */
 public final class UploadStream {
     public static final String COPY_FORMAT = "parquet_tree";
@@ -25,12 +28,12 @@ public final class UploadStream {
     public static final long UNTIL_END = Long.MAX_VALUE;
 
     /** "NYF" and the format version. */
-    private static final int FILE_MARKER = 0x4E594601;
+    private static final int FILE_MARKER = 0x4E594602;
 
     private static final long SPOOL_STEP_BYTES = 16 << 20;
     private static final long RESERVED_BYTES = 256 << 20;
 
-    public record Entry(String path, long sizeBytes) {}
+    public record Entry(String path, long sizeBytes, List<Assignment> assignments) {}
 
     private final DataInputStream input;
 
@@ -43,6 +46,14 @@ public final class UploadStream {
         output.writeInt(FILE_MARKER);
         output.writeUTF(entry.path);
         output.writeLong(entry.sizeBytes);
+        output.writeShort(entry.assignments.size());
+        for (Assignment assignment : entry.assignments) {
+            output.writeUTF(assignment.name());
+            output.writeBoolean(assignment.text() != null);
+            if (assignment.text() != null) {
+                output.writeUTF(assignment.text());
+            }
+        }
     }
 
     public static void writeEnd(DataOutputStream output) throws IOException {
@@ -54,9 +65,16 @@ public final class UploadStream {
         int marker = input.readInt();
         if (marker != FILE_MARKER && (marker != 0 || input.read() >= 0)) {
             throw new NyalaException(
-                    SqlState.BAD_COPY_FILE_FORMAT, "the COPY data is not in version 1 of format " + COPY_FORMAT);
+                    SqlState.BAD_COPY_FILE_FORMAT, "the COPY data is not in version 2 of format " + COPY_FORMAT);
         }
-        return marker == 0 ? null : new Entry(input.readUTF(), input.readLong());
+        if (marker == 0) {
+            return null;
+        }
+        Entry entry = new Entry(input.readUTF(), input.readLong(), new ArrayList<>());
+        for (int count = input.readUnsignedShort(); count > 0; count--) {
+            entry.assignments.add(new Assignment(input.readUTF(), input.readBoolean() ? input.readUTF() : null));
+        }
+        return entry;
     }
 
     /** Copies the bytes of entry to a new file at path, which is deleted when the result is closed. */

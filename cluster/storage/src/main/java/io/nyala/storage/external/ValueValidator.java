@@ -17,12 +17,17 @@ import io.nyala.vector.VectorBuilder;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
 
 /** Checks what the rest of the engine assumes about stored values, and a file from elsewhere does not guarantee. */
 public final class ValueValidator {
     private static final long MIN_DATE = LocalDate.of(-4713, 11, 24).toEpochDay();
     private static final long MAX_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final long MAX_TIMESTAMP = LocalDate.of(294_247, 1, 1).toEpochDay() * Interval.MICROS_PER_DAY - 1;
+    private static final JsonFactory JSON_FACTORY = new JsonFactory();
 
     private ValueValidator() {}
 
@@ -50,6 +55,9 @@ public final class ValueValidator {
             for (int row = 0; row < vector.size(); row++) {
                 if (!vector.isNull(row)) {
                     validateText(name, type, bytes, row);
+                    if (type.kind() == TypeKind.JSON) {
+                        validateJson(name, bytes.getString(row));
+                    }
                 }
             }
         } else if (vector instanceof ObjectVector lists && type.kind() == TypeKind.ARRAY) {
@@ -116,11 +124,30 @@ public final class ValueValidator {
             }
             characterCount = text.codePointCount(0, text.length());
         }
-        if (type.precision() > 0 && characterCount > type.precision()) {
+        boolean isTooLong = switch (type.kind()) {
+            case NAME -> length > ColumnMatcher.MAX_NAME_BYTES;
+            case INTERNAL_CHAR -> length > 1;
+            default -> type.precision() > 0 && characterCount > type.precision();
+        };
+        if (isTooLong) {
             throw new NyalaException(
                     SqlState.STRING_DATA_RIGHT_TRUNCATION,
                     "a value of column \"" + name + "\" is too long for type " + type);
         }
+    }
+
+    private static void validateJson(String name, String text) {
+        String problem = "it is not a single value";
+        try (JsonParser parser = JSON_FACTORY.createParser(ObjectReadContext.empty(), text)) {
+            if (parser.nextToken() != null && parser.skipChildren().nextToken() == null) {
+                return;
+            }
+        } catch (JacksonException e) {
+            problem = e.getOriginalMessage();
+        }
+        throw new NyalaException(
+                SqlState.INVALID_TEXT_REPRESENTATION,
+                "a value of column \"" + name + "\" is not valid JSON: " + problem);
     }
 
     private static NyalaException createRangeError(String name, DataType type) {

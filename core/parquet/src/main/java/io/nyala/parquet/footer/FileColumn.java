@@ -1,7 +1,9 @@
 package io.nyala.parquet.footer;
 
 import io.nyala.vector.DataType;
+import java.time.ZoneId;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /** A top-level column of a file. */
 public sealed interface FileColumn {
@@ -32,6 +34,21 @@ public sealed interface FileColumn {
     /**
      * @param valueBytes the size of a physical value; 0 for BOOLEAN and BYTE_ARRAY
      * @param decimalScale the scale of a DECIMAL, which type lacks beyond 38 digits
+     * @param hybridCalendarZone the writer's zone if it counted days in the hybrid Julian calendar, and otherwise null
      */
-    record ScalarType(Type physicalType, int valueBytes, ValueFormat format, DataType type, int decimalScale) {}
+    record ScalarType(
+            Type physicalType,
+            int valueBytes,
+            ValueFormat format,
+            DataType type,
+            int decimalScale,
+            @Nullable ZoneId hybridCalendarZone) {
+        ScalarType(Type physicalType, int valueBytes, ValueFormat format, DataType type, int decimalScale) {
+            this(physicalType, valueBytes, format, type, decimalScale, null);
+        }
+
+        ScalarType withHybridCalendar(ZoneId zone) {
+            return new ScalarType(physicalType, valueBytes, format, type, decimalScale, zone);
+        }
+    }
 }

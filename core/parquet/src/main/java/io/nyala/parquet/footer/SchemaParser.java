@@ -65,7 +65,8 @@ final class SchemaParser {
             valueLevel += isRepeated(element) || element.getRepetition_type() == FieldRepetitionType.OPTIONAL ? 1 : 0;
             elementLevel = isRepeated(element) ? valueLevel : elementLevel;
         }
-        return new FileColumn.Supported(name, chunkIndex, scalar, valueLevel, elementLevel);
+        return new FileColumn.Supported(
+                name, chunkIndex, CalendarMarkers.applyMarkers(scalar, metadata), valueLevel, elementLevel);
     }
 
     /** Accepts the standard three levels and the older two, by the format's backward-compatibility rules. */

@@ -32,6 +32,11 @@ public final class ColumnReader {
 
     /** Throws DATATYPE_MISMATCH unless canRead(column, type). */
     public ColumnReader(FileColumn.Supported column, DataType type) {
+        this(column, type, false);
+    }
+
+    /** @param requiresExactValues whether nanoseconds, and Julian leap days that no longer exist, are errors */
+    public ColumnReader(FileColumn.Supported column, DataType type, boolean requiresExactValues) {
         ValueConverter found = findConverter(column, type);
         if (found == null) {
             throw new NyalaException(
@@ -41,8 +46,8 @@ public final class ColumnReader {
         }
         this.column = column;
         this.type = type;
-        converter = found;
-        statistics = new StatisticsReader(column, type, converter);
+        converter = requiresExactValues ? found.requireExactValues() : found;
+        statistics = new StatisticsReader(column, type, found);
         nullMerger = new NullMerger(type);
     }
 
@@ -76,6 +81,8 @@ public final class ColumnReader {
             return Objects.requireNonNull(chunkReader).readRows(firstRow, selectedRows, selectedCount);
         } catch (ArithmeticException | NumberFormatException e) {
             throw new ParquetFormatException("a value of column \"" + column.name() + "\" is out of range", e);
+        } catch (InexactValueException e) {
+            throw new InexactValueException("column \"" + column.name() + "\": " + e.getMessage());
         }
     }
 

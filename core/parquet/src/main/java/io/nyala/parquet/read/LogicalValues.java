@@ -5,6 +5,7 @@ import static io.nyala.parquet.ParquetFormatException.checkFormat;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
+import io.nyala.parquet.footer.ValueFormat;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
@@ -12,11 +13,13 @@ import io.nyala.vector.Int128Vector;
 import io.nyala.vector.Interval;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.PhysicalType;
+import io.nyala.vector.TypeKind;
 import io.nyala.vector.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.Function;
@@ -28,8 +31,39 @@ final class LogicalValues {
 
     private LogicalValues() {}
 
-    /** May modify physical, which must be a new vector. */
-    static FlatVector decodeValues(ScalarType scalar, FlatVector physical) {
+    /**
+     * May modify physical, which must be a new vector.
+     *
+     * @param requiresExactValues whether a value that the SQL type lacks is an error, or becomes an adjacent one
+     */
+    static FlatVector decodeValues(ScalarType scalar, FlatVector physical, boolean requiresExactValues) {
+        if (requiresExactValues) {
+            checkMicroseconds(scalar.format(), physical);
+        }
+        FlatVector values = decodeFormat(scalar, physical);
+        ZoneId zone = scalar.hybridCalendarZone();
+        if (zone != null && scalar.type().kind() == TypeKind.DATE) {
+            HybridCalendar.rebaseDates((LongVector) values, requiresExactValues);
+        } else if (zone != null) {
+            HybridCalendar.rebaseTimestamps((LongVector) values, zone, requiresExactValues);
+        }
+        return values;
+    }
+
+    private static void checkMicroseconds(ValueFormat format, FlatVector physical) {
+        boolean hasNanoseconds = format == ValueFormat.NANOSECONDS || format == ValueFormat.INT96_TIMESTAMP;
+        for (int row = 0; hasNanoseconds && row < physical.size(); row++) {
+            long nanos = physical instanceof BytesVector bytes
+                    ? LittleEndian.getLong(bytes.data(), bytes.starts()[row])
+                    : ((LongVector) physical).values()[row];
+            if (nanos % 1000 != 0) {
+                throw new InexactValueException("a value has the fraction .%09d s, and SQL types hold only microseconds"
+                        .formatted(Math.floorMod(nanos, 1_000_000_000)));
+            }
+        }
+    }
+
+    private static FlatVector decodeFormat(ScalarType scalar, FlatVector physical) {
         DataType type = scalar.type();
         return switch (scalar.format()) {
             case NATIVE -> physical;

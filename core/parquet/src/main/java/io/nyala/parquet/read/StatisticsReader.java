@@ -111,12 +111,19 @@ final class StatisticsReader {
     private ValueBounds createBounds(byte @Nullable [] minimumBytes, byte @Nullable [] maximumBytes, long nullCount) {
         Object minimum = decodeBound(minimumBytes);
         Object maximum = decodeBound(maximumBytes);
-        if (minimum == null || maximum == null || Values.compareValues(minimum, maximum) > 0) {
+        if (minimum == null || maximum == null || Values.compareValues(minimum, maximum) > 0 || isReordered(minimum)) {
             return new ValueBounds(null, null, nullCount != 0, true);
         }
         // Float bounds leave out NaN, which SQL orders above every number.
         boolean isFloat = column.scalar().type().kind().isFloatingPoint();
         return new ValueBounds(minimum, isFloat ? null : maximum, nullCount != 0, true);
+    }
+
+    /** Rebasing timestamps from the hybrid calendar does not keep their order where the offsets or leap days differ. */
+    private boolean isReordered(Object minimum) {
+        return column.scalar().hybridCalendarZone() != null
+                && column.scalar().type().kind() != TypeKind.DATE
+                && (Long) minimum < HybridCalendar.FIRST_COMMON_MICROS;
     }
 
     private @Nullable Object decodeBound(byte @Nullable [] bytes) {

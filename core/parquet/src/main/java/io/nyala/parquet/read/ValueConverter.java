@@ -28,25 +28,33 @@ final class ValueConverter {
     private final ScalarType source;
     private final DataType targetType;
     private final UnaryOperator<FlatVector> widening;
+    private final boolean requiresExactValues;
 
-    private ValueConverter(ScalarType source, DataType targetType, UnaryOperator<FlatVector> widening) {
+    private ValueConverter(
+            ScalarType source, DataType targetType, UnaryOperator<FlatVector> widening, boolean requiresExactValues) {
         this.source = source;
         this.targetType = targetType;
         this.widening = widening;
+        this.requiresExactValues = requiresExactValues;
     }
 
     /** Returns null if targetType cannot hold every value. A length limit of targetType is not considered. */
     static @Nullable ValueConverter findConverter(ScalarType source, DataType targetType) {
         UnaryOperator<FlatVector> widening =
                 source.format() == ValueFormat.ALWAYS_NULL ? IDENTITY : findWidening(source.type(), targetType);
-        return widening == null ? null : new ValueConverter(source, targetType, widening);
+        return widening == null ? null : new ValueConverter(source, targetType, widening, false);
+    }
+
+    /** Returns a converter that throws InexactValueException where this one truncates nanoseconds or moves a date. */
+    ValueConverter requireExactValues() {
+        return new ValueConverter(source, targetType, widening, true);
     }
 
     /** physical must be a new vector without NULLs, since conversions work in place. */
     FlatVector convertValues(FlatVector physical) {
         return physical.size() == 0
                 ? createEmptyVector()
-                : widening.apply(LogicalValues.decodeValues(source, physical));
+                : widening.apply(LogicalValues.decodeValues(source, physical, requiresExactValues));
     }
 
     FlatVector createEmptyVector() {

@@ -2,6 +2,7 @@ package io.nyala.coordinator.copy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.vector.DataType;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The options of a COPY statement, with PostgreSQL's defaults.
  *
  * @param forcedQuotes the indexes of the columns that FORCE_QUOTE names, and likewise for the two following sets
+ * @param allowsRounding false makes a text an error if ExactText refuses it
  */
 public record CopyOptions(
         Format format,
@@ -25,10 +27,13 @@ public record CopyOptions(
         byte escape,
         Set<Integer> forcedQuotes,
         Set<Integer> forcedNotNulls,
-        Set<Integer> forcedNulls) {
+        Set<Integer> forcedNulls,
+        boolean allowsRounding) {
+    public static final String ALLOW_ROUNDING = "allow_rounding";
+
     private static final Set<String> CSV_OPTIONS =
             Set.of("quote", "escape", "force_quote", "force_not_null", "force_null");
-    private static final Set<String> TEXT_OPTIONS = Set.of("delimiter", "null", "header");
+    private static final Set<String> TEXT_OPTIONS = Set.of("delimiter", "null", "header", ALLOW_ROUNDING);
     private static final Set<String> COMMON_OPTIONS = Set.of("format", "encoding", "freeze");
 
     public enum Format {
@@ -65,13 +70,19 @@ public record CopyOptions(
                 parseCharacter(options, "escape", (char) quote),
                 parseColumns(options.get("force_quote"), columnNames),
                 parseColumns(options.get("force_not_null"), columnNames),
-                parseColumns(options.get("force_null"), columnNames));
+                parseColumns(options.get("force_null"), columnNames),
+                parseRounding(options, true));
         result.checkUnambiguous();
         return result;
     }
 
     public boolean isBinary() {
         return format == Format.BINARY;
+    }
+
+    static boolean parseRounding(Map<String, String> options, boolean defaultValue) {
+        String text = options.get(ALLOW_ROUNDING);
+        return text == null ? defaultValue : (Boolean) ExactText.parseValue(DataType.BOOLEAN, text);
     }
 
     private void checkUnambiguous() {
@@ -99,7 +110,7 @@ public record CopyOptions(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "COPY option \"%s\" is not available in format %s".formatted(name, format));
         }
-        if (name.startsWith("force_") && name.equals("force_quote") == isInput) {
+        if ((name.startsWith("force_") || name.equals(ALLOW_ROUNDING)) && name.equals("force_quote") == isInput) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "COPY option \"%s\" is not available in COPY %s".formatted(name, isInput ? "FROM" : "TO"));

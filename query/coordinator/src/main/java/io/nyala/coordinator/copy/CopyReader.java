@@ -164,6 +164,9 @@ public final class CopyReader implements Iterator<Batch> {
             for (int row = 0; !isAscii && row < fields.size(); row++) {
                 Utf8.checkText(fields.data(), fields.starts()[row], fields.lengths()[row]);
             }
+            if (!options.allowsRounding()) {
+                ExactText.checkVector(inputColumns.get(inputIndex).type(), fields);
+            }
             return textCasts.get(inputIndex).evaluateBatch(new Batch(new Vector[] {fields}, fields.size()));
         } catch (NyalaException e) {
             // A vectorized cast does not tell which row failed.
@@ -179,6 +182,9 @@ public final class CopyReader implements Iterator<Batch> {
                 ByteBuffer field = ByteBuffer.wrap(fields.data(), fields.starts()[row], fields.lengths()[row]);
                 builder.appendValue(
                         fields.isNull(row) ? null : valueFormat.readValue(column.type(), options.isBinary(), field));
+                if (!options.allowsRounding() && !fields.isNull(row)) {
+                    ExactText.parseValue(column.type(), fields.getString(row));
+                }
             } catch (NyalaException e) {
                 throw addLocation(e, "line " + lineNumbers[row] + ", column " + column.name());
             }

@@ -2,13 +2,9 @@ package io.nyala.coordinator.copy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.function.CoercionContext;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.Evaluator;
-import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.TextFormat;
-import io.nyala.function.TypeCoercion;
-import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Column;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
@@ -23,34 +19,49 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one uploaded Parquet file as rows of a table. A column takes its values from a column=value directory, or else
- * from the file, converted as in an assignment, and is otherwise NULL.
+ * from the file, and is otherwise NULL.
  */
 final class ParquetRowConverter implements AutoCloseable {
     private final ParquetInput input;
+    private final ParquetOptions options;
     private final EvaluationContext context;
     private final List<ColumnReader> readers = new ArrayList<>();
     private final List<Evaluator> outputs = new ArrayList<>();
     private final BatchFileReader batches;
 
     /** Takes over input, and closes it also if construction fails. */
-    ParquetRowConverter(ParquetInput input, String path, List<Column> columns, EvaluationContext context) {
+    ParquetRowConverter(
+            ParquetInput input,
+            List<PartitionPath.Assignment> assignments,
+            List<Column> columns,
+            ParquetOptions options,
+            EvaluationContext statementContext) {
         this.input = input;
-        this.context = context;
+        this.options = options;
+        context = new EvaluationContext(
+                ZoneOffset.UTC,
+                statementContext.transactionStartMicros(),
+                statementContext.statementStartMicros(),
+                statementContext.sessionFunctions());
         try {
             ParquetFooter footer = FooterParser.readFooter(input);
-            Map<Column, FileColumn.Supported> matches = ColumnMatcher.matchColumns(footer.schema(), columns);
-            Map<Column, Object> pathValues = PartitionPath.parseValues(
-                    path, columns, (type, text) -> TextFormat.parseValue(type, text, context));
+            Map<Column, FileColumn.Supported> matches =
+                    ColumnMatcher.matchColumns(footer.schema(), columns, options.coverage());
+            Map<Column, Object> pathValues = PartitionPath.parseValues(assignments, columns, this::parsePathValue);
+            options.coverage()
+                    .reportMissingColumns(
+                            columns, column -> matches.containsKey(column) || pathValues.containsKey(column));
             for (Column column : columns) {
                 FileColumn.Supported source = matches.get(column);
                 Object pathValue = pathValues.get(column);
@@ -88,40 +99,32 @@ final class ParquetRowConverter implements AutoCloseable {
         input.close();
     }
 
+    private Object parsePathValue(DataType type, String text) {
+        return options.allowsRounding() ? TextFormat.parseValue(type, text, context) : ExactText.parseValue(type, text);
+    }
+
     private Evaluator bindColumn(Column column, FileColumn.Supported source) {
-        // Only a cast checks the syntax of json.
-        DataType directType = column.type().kind() == TypeKind.JSON ? DataType.TEXT : column.type();
-        DataType readType = ColumnReader.canRead(source, directType) ? directType : source.getType();
-        Column readColumn = new Column(column.id(), column.name(), readType, false);
+        DataType readType = ColumnReader.canRead(source, column.type()) ? column.type() : source.getType();
+        Column readColumn = new Column(column.id(), column.name(), readType, column.notNull());
         int readerIndex = readers.size();
-        readers.add(new ColumnReader(source, readType));
-        Evaluator cast = compileCast(readColumn, column.type());
+        readers.add(new ColumnReader(source, readType, !options.allowsRounding()));
+        UnaryOperator<Vector> conversion;
+        try {
+            conversion = options.allowsRounding()
+                    ? ColumnConversion.compileRounding(readType, column.type(), context)
+                    : ColumnConversion.compileExact(readType, column.type());
+        } catch (NyalaException e) {
+            throw ColumnMatcher.addColumnName(column.name(), e);
+        }
         return batch -> {
             Vector values = batch.getColumn(readerIndex);
             ValueValidator.validateValues(readColumn, values.toFlat());
             try {
-                return cast.evaluateBatch(new Batch(new Vector[] {values}, batch.rowCount()));
+                return conversion.apply(values);
             } catch (NyalaException e) {
-                throw new NyalaException(e.getSqlState(), "column \"" + column.name() + "\": " + e.getMessage(), e);
+                throw ColumnMatcher.addColumnName(column.name(), e);
             }
         };
-    }
-
-    private Evaluator compileCast(Column source, DataType targetType) {
-        if (source.type().equals(targetType)) {
-            return batch -> batch.getColumn(0);
-        }
-        CoercionContext coercion =
-                source.type().kind() == TypeKind.TEXT ? CoercionContext.EXPLICIT : CoercionContext.ASSIGNMENT;
-        if (!TypeCoercion.canCoerce(source.type(), targetType, coercion)) {
-            throw new NyalaException(
-                    SqlState.DATATYPE_MISMATCH,
-                    "column \"%s\" is of type %s in the table but of type %s in the file"
-                            .formatted(source.name(), targetType, source.type()));
-        }
-        Expression.Column operand = new Expression.Column(1, source.name(), source.type());
-        return ExpressionCompiler.compileExpression(
-                TypeCoercion.coerceExpression(operand, targetType, coercion), List.of(operand), context);
     }
 
     private static Vector checkPathValue(Column column, Vector values, @Nullable Object pathValue) {

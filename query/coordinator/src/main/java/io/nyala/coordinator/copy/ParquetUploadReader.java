@@ -1,7 +1,6 @@
 package io.nyala.coordinator.copy;
 
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.Column;
 import io.nyala.storage.FileStore;
@@ -13,7 +12,6 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +20,10 @@ import org.jspecify.annotations.Nullable;
  * is at the end of its file, so each file is first spooled to disk.
  */
 public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable {
-    private static final String FILE_FORMAT = "parquet";
-
     private final InputStream input;
     private final @Nullable UploadStream tree;
     private final List<Column> columns;
+    private final ParquetOptions options;
     private final FileStore store;
     private final EvaluationContext context;
     private volatile @Nullable ParquetRowConverter file;
@@ -38,27 +35,16 @@ public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable
     /** The batches hold columns in order. */
     public ParquetUploadReader(
             InputStream input,
-            Map<String, String> options,
+            ParquetOptions options,
             List<Column> columns,
             FileStore store,
             EvaluationContext context) {
         this.input = input;
-        this.tree = FILE_FORMAT.equalsIgnoreCase(options.get("format")) ? null : new UploadStream(input);
+        this.tree = options.isTree() ? new UploadStream(input) : null;
+        this.options = options;
         this.columns = columns;
         this.store = store;
         this.context = context;
-    }
-
-    /** Throws if the format is one of this class, and the statement has another option or a column list. */
-    public static boolean acceptsStatement(Map<String, String> options, List<String> columnNames) {
-        String format = options.get("format");
-        boolean isParquet = FILE_FORMAT.equalsIgnoreCase(format) || UploadStream.COPY_FORMAT.equalsIgnoreCase(format);
-        if (isParquet && (options.size() > 1 || !columnNames.isEmpty())) {
-            throw new NyalaException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "COPY format \"" + format + "\" matches columns by name, and takes no column list or other option");
-        }
-        return isParquet;
     }
 
     @Override
@@ -100,14 +86,15 @@ public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable
             return false;
         }
         UploadStream.Entry entry =
-                tree == null ? new UploadStream.Entry("STDIN", UploadStream.UNTIL_END) : tree.readEntry();
+                tree == null ? new UploadStream.Entry("STDIN", UploadStream.UNTIL_END, List.of()) : tree.readEntry();
         isLastFile = tree == null || entry == null;
         if (entry == null) {
             return false;
         }
         fileName = entry.path();
         Path path = store.createTemporaryPath();
-        file = new ParquetRowConverter(UploadStream.spoolFile(input, entry, path), fileName, columns, context);
+        file = new ParquetRowConverter(
+                UploadStream.spoolFile(input, entry, path), entry.assignments(), columns, options, context);
         if (isClosed) {
             closeFile();
         }

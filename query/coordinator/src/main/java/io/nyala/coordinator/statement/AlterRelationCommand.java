@@ -4,13 +4,12 @@ import io.nyala.analyzer.Analyzer;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
-import io.nyala.function.EvaluationContext;
-import io.nyala.function.TextFormat;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.NewFile;
@@ -21,6 +20,7 @@ import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 import io.nyala.storage.ImportOptions;
+import io.nyala.storage.external.ColumnCoverage;
 import java.util.List;
 
 /** ALTER TABLE and ALTER VIEW. Each action sees the effect of the earlier ones. */
@@ -87,8 +87,7 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
                 context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
             case AlterAction.DropPartition drop ->
                 PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
-            case AlterAction.ImportFiles files ->
-                importFiles(context, CatalogView.toTable(relation), new ImportOptions(files.path(), files.isMove()));
+            case AlterAction.ImportFiles files -> importFiles(context, CatalogView.toTable(relation), files);
         }
     }
 
@@ -108,15 +107,25 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
         }
     }
 
-    private static void importFiles(StatementContext context, TableMetadata table, ImportOptions options) {
+    private static void importFiles(StatementContext context, TableMetadata table, AlterAction.ImportFiles action) {
         // The import directory is shared by all tables, so owning one table must not give access to it.
         context.getScope().catalog().checkSuperuser("import files");
+        for (String name : action.options().keySet()) {
+            if (!name.equals(ColumnCoverage.OPTION_NAME)) {
+                throw new NyalaException(SqlState.SYNTAX_ERROR, "option \"" + name + "\" not recognized");
+            }
+        }
         Services services = context.getSession().getServices();
         long writeId = context.getSession().getCatalogCalls().beginWrite();
         context.getTransaction().addWrite(writeId);
-        EvaluationContext evaluation = context.getScope().evaluationContext();
-        Change.AddFiles files = context.awaitResult(services.fileStore()
-                .importFiles(table, options, writeId, (type, text) -> TextFormat.parseValue(type, text, evaluation)));
+        LoadWarnings warnings = new LoadWarnings();
+        ImportOptions options = new ImportOptions(
+                action.path(),
+                action.isMove(),
+                ColumnCoverage.parseOption(action.options().get(ColumnCoverage.OPTION_NAME), warnings::addWarning));
+        Change.AddFiles files =
+                context.awaitResult(services.fileStore().importFiles(table, options, writeId, ExactText::parseValue));
+        warnings.sendWarnings(context.getSession());
         context.getTransaction().labelWrite(table);
         context.addChange(files);
         long rowCount = files.files().stream().mapToLong(NewFile::rowCount).sum();

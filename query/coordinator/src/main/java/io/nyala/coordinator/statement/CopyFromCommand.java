@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.copy.CopyOptions;
 import io.nyala.coordinator.copy.CopyReader;
+import io.nyala.coordinator.copy.ParquetOptions;
 import io.nyala.coordinator.copy.ParquetUploadReader;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
@@ -49,7 +50,7 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
         TableWriteRunner writer = new TableWriteRunner(context, table);
         WriteResult result;
         try {
-            result = ParquetUploadReader.acceptsStatement(copy.options(), copy.columnNames())
+            result = ParquetOptions.hasParquetFormat(copy.options())
                     ? writeParquetInput(context, writer, table)
                     : writeRowInput(context, writer, table);
         } catch (IOException e) {
@@ -76,16 +77,20 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
 
     private WriteResult writeParquetInput(StatementContext context, TableWriteRunner writer, TableMetadata table)
             throws IOException {
+        LoadWarnings warnings = new LoadWarnings();
+        ParquetOptions options = ParquetOptions.parseOptions(copy.options(), copy.columnNames(), warnings::addWarning);
         try (InputStream input = context.getSession()
                         .getChannel()
                         .beginCopyInput(true, table.getColumns().size());
                 ParquetUploadReader reader = new ParquetUploadReader(
                         input,
-                        copy.options(),
+                        options,
                         table.getColumns(),
                         context.getSession().getServices().fileStore(),
                         context.getScope().evaluationContext())) {
-            return writeBatches(context, writer, reader);
+            WriteResult result = writeBatches(context, writer, reader);
+            warnings.sendWarnings(context.getSession());
+            return result;
         }
     }
 

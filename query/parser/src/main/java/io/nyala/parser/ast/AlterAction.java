@@ -1,6 +1,7 @@
 package io.nyala.parser.ast;
 
 import java.util.List;
+import java.util.Map;
 
 /** One change of an ALTER TABLE or ALTER VIEW statement. */
 public sealed interface AlterAction {
@@ -28,5 +29,5 @@ public sealed interface AlterAction {
     record DropPartition(List<PartitionFilter> filters, boolean ifExists) implements AlterAction {}
 
     /** @param isMove whether the import takes the sources away */
-    record ImportFiles(String path, boolean isMove) implements AlterAction {}
+    record ImportFiles(String path, Map<String, String> options, boolean isMove) implements AlterAction {}
 }

@@ -3,38 +3,105 @@ package io.nyala.cli.load;
 import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.Column;
 import io.nyala.storage.external.ColumnMatcher;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The separator and the header of a CSV file. Title lines may precede the header.
+ * The separator and the header of a CSV file. The header is the first record that is not empty.
  *
- * @param headerLine 0 if there is no header
- * @param titleRowCount the number of records before the header
+ * @param headerLine the last line at which a record that is no data starts, or 0
+ * @param isPadded whether the spaces around unquoted fields belong to the separator instead of the value
  */
-record CsvLayout(char delimiter, long headerLine, int titleRowCount, List<String> names) {
+record CsvLayout(char delimiter, long headerLine, List<String> names, boolean isPadded) {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int SAMPLE_ROW_COUNT = 40;
 
-    private record Candidate(CsvLayout layout, long score) {}
+    /** Excel's declaration of the separator, as the first line. */
+    private static final String DECLARATION_PREFIX = "sep=";
 
-    /** Chooses the line and separator that name most of tableNames. Without any, it goes by the shape of the rows. */
-    static CsvLayout detectLayout(InputFile file, List<String> tableNames, CsvOptions options) throws IOException {
-        Set<String> knownNames =
-                tableNames.stream().map(ColumnMatcher::normalizeName).collect(Collectors.toSet());
-        List<Candidate> candidates = new ArrayList<>();
+    private static final String LAYOUT_HINT =
+            "Use --skip-lines if a title precedes the header, or --delimiter if the separator is another.";
+
+    /** @param rows the first records that are not empty, after the declaration if there is one */
+    private record Sample(char delimiter, long declarationLine, List<Row> rows) {
+        int getFieldCount() {
+            return rows.getFirst().fields().length;
+        }
+
+        boolean isRectangular() {
+            return getFieldCount() > 1 && rows.stream().allMatch(row -> row.fields().length == getFieldCount());
+        }
+
+        boolean isMostlySplit() {
+            return 2 * rows.stream().filter(row -> row.fields().length > 1).count() > rows.size();
+        }
+    }
+
+    /** @param columns the columns that the file may have, in order; empty if the table is not known yet */
+    static CsvLayout detectLayout(InputFile file, List<Column> columns, CsvOptions options) throws IOException {
+        Sample sample = chooseSample(readSamples(file, options), columns, options);
+        if (options.hasNoHeader) {
+            List<String> names = columns.isEmpty()
+                    ? IntStream.rangeClosed(1, sample.getFieldCount())
+                            .mapToObj(number -> "column" + number)
+                            .toList()
+                    : columns.stream().map(Column::name).toList();
+            return new CsvLayout(sample.delimiter, sample.declarationLine, names, options.trimsSpaces);
+        }
+        Row header = sample.rows.getFirst();
+        List<String> names = getNames(header);
+        if (String.join("", names).indexOf(CsvRecords.INVALID_CHARACTER) >= 0) {
+            throw CsvRecords.createError(header.lineNumber(), "the header is not " + options.getEncoding() + " text")
+                    .withHint(
+                            "If it is a CSV file, name its encoding, such as --encoding windows-1252 or --encoding UTF-16LE.");
+        } else if (!columns.isEmpty() && countMatches(sample, columns) == 0) {
+            throw CsvRecords.createError(
+                            header.lineNumber(),
+                            "the header names no column of the table "
+                                    + columns.stream().map(Column::name).toList())
+                    .withHint("Use --no-header if it has no header. " + LAYOUT_HINT);
+        }
+        return new CsvLayout(sample.delimiter, header.lineNumber(), names, options.trimsSpaces || isPadded(header));
+    }
+
+    /** Takes over content. */
+    CsvRecords openRecords(InputFile file, InputStream content, CsvOptions options) throws IOException {
+        return new CsvRecords(file, content, delimiter, options);
+    }
+
+    /**
+     * Returns whether row is data, and then has a field for each name. An empty record with as many fields as the header
+     * is a row of NULL values. Empty fields past the last name, as spreadsheets write them, are allowed.
+     */
+    boolean acceptRow(Row row, CsvOptions options) {
+        int fieldCount = row.fields().length;
+        if (row.lineNumber() <= headerLine
+                || ((fieldCount < names.size() || options.skipsEmptyRows) && row.isEmpty())) {
+            return false;
+        } else if (fieldCount < names.size()) {
+            throw CsvRecords.createError(
+                            row.lineNumber(), "it has no field for column \"" + names.get(fieldCount) + "\"")
+                    .withHint(LAYOUT_HINT);
+        } else if (fieldCount > names.size() && row.getWidth() > names.size()) {
+            throw CsvRecords.createError(
+                            row.lineNumber(),
+                            "it has %d fields, and the header has %d".formatted(row.getWidth(), names.size()))
+                    .withHint(LAYOUT_HINT);
+        }
+        return true;
+    }
+
+    /** Returns one sample for each separator that the file may have. */
+    private static List<Sample> readSamples(InputFile file, CsvOptions options) throws IOException {
+        List<Sample> samples = new ArrayList<>();
         NyalaException firstError = null;
         for (char delimiter : options.delimiter == null ? DELIMITERS : List.of(options.delimiter)) {
             List<Row> rows = new ArrayList<>();
@@ -42,119 +109,66 @@ record CsvLayout(char delimiter, long headerLine, int titleRowCount, List<String
                 for (Row row = records.readRow();
                         row != null && rows.size() < SAMPLE_ROW_COUNT;
                         row = records.readRow()) {
-                    rows.add(row);
+                    if (!row.isEmpty()) {
+                        rows.add(row);
+                    }
                 }
             } catch (NyalaException e) {
                 firstError = firstError == null ? e : firstError;
             }
-            if (!rows.isEmpty()) {
-                candidates.add(
-                        knownNames.isEmpty() || options.hasNoHeader
-                                ? findHeaderByShape(delimiter, rows, options.hasNoHeader)
-                                : findHeaderByNames(delimiter, rows, knownNames));
+            if (rows.size() > 1 && List.of(rows.getFirst().fields()).equals(List.of(DECLARATION_PREFIX, ""))) {
+                return List.of(new Sample(delimiter, rows.removeFirst().lineNumber(), rows));
+            } else if (!rows.isEmpty()) {
+                samples.add(new Sample(delimiter, 0, rows));
             }
         }
-        if (candidates.isEmpty()) {
+        if (samples.isEmpty()) {
             throw firstError != null ? firstError : new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "it is empty");
         }
-        Candidate best = candidates.get(findFirstMaximum(candidates, Candidate::score));
-        if (best.score == 0 && !options.hasNoHeader && !knownNames.isEmpty()) {
-            throw new NyalaException(SqlState.UNDEFINED_COLUMN, "no header names a column of the table " + tableNames)
-                    .withHint("Use --no-header if it has no header, or --encoding if it is not UTF-8.");
-        }
-        checkHeaderText(best.layout, options);
-        return best.layout;
+        return samples;
     }
 
-    /** Takes over content, and returns the records after the header. */
-    CsvRecords openRows(InputFile file, InputStream content, CsvOptions options) throws IOException {
-        CsvRecords records = new CsvRecords(file, content, delimiter, options);
-        for (int index = 0; headerLine > 0 && index <= titleRowCount; index++) {
-            records.readRow();
+    /** Among equally good samples, Collections.max returns the first. */
+    private static Sample chooseSample(List<Sample> samples, List<Column> columns, CsvOptions options) {
+        if (!columns.isEmpty() && !options.hasNoHeader) {
+            return Collections.max(samples, Comparator.comparingInt(sample -> countMatches(sample, columns)));
         }
-        return records;
-    }
-
-    /** Returns exactly one field per name. Empty fields past the last name, as spreadsheets write them, are dropped. */
-    String[] getFields(Row row) {
-        int fieldCount = Math.max(getWidth(row), Math.min(row.fields().length, names.size()));
-        if (fieldCount != names.size()) {
-            throw CsvRecords.createError(
-                    row.lineNumber(),
-                    fieldCount < names.size()
-                            ? "it has no field for column \"" + names.get(fieldCount) + "\""
-                            : "it has %d fields, and the header has %d".formatted(fieldCount, names.size()));
-        }
-        return row.fields().length == fieldCount ? row.fields() : Arrays.copyOf(row.fields(), fieldCount);
-    }
-
-    private static void checkHeaderText(CsvLayout layout, CsvOptions options) {
-        String header = String.join("", layout.names);
-        if (header.indexOf(0) >= 0 || (options.encoding == null && header.indexOf('\uFFFD') >= 0)) {
-            throw CsvRecords.createError(
-                            layout.headerLine,
-                            "the header is not " + Objects.requireNonNullElse(options.encoding, StandardCharsets.UTF_8)
-                                    + " text")
-                    .withHint(
-                            "If it is a CSV file, name its encoding, such as --encoding windows-1252 or --encoding UTF-16LE.");
-        }
-    }
-
-    private static Candidate findHeaderByNames(char delimiter, List<Row> rows, Set<String> knownNames) {
-        ToLongFunction<Row> countNames = row -> Arrays.stream(row.fields())
-                .map(ColumnMatcher::normalizeName)
-                .distinct()
-                .filter(knownNames::contains)
-                .count();
-        int index = findFirstMaximum(rows, countNames);
-        return new Candidate(createLayout(delimiter, rows, index), countNames.applyAsLong(rows.get(index)));
-    }
-
-    /** A title has one field where the table has several. The right separator gives the rows the header's width. */
-    private static Candidate findHeaderByShape(char delimiter, List<Row> rows, boolean hasNoHeader) {
-        int index = IntStream.range(0, hasNoHeader ? 0 : rows.size())
-                .filter(candidate -> getWidth(rows.get(candidate)) > 1
-                        && !rows.get(candidate).fields()[0].startsWith("#"))
-                .findFirst()
-                .orElse(0);
-        int fieldCount = rows.get(index).fields().length;
-        long matchCount = rows.stream()
-                .skip(index)
-                .filter(row -> row.fields().length == fieldCount)
-                .count();
-        if (fieldCount == 1 || 2 * matchCount <= rows.size() - index || (index > 0 && matchCount < 2)) {
-            index = 0;
-            matchCount = getWidth(rows.getFirst()) > 1 ? 1 : 0;
-        }
-        List<String> positionalNames = IntStream.rangeClosed(1, fieldCount)
-                .mapToObj(number -> "column" + number)
+        List<Sample> fittingSamples = samples.stream()
+                .filter(sample ->
+                        sample.isRectangular() && (columns.isEmpty() || sample.getFieldCount() == columns.size()))
                 .toList();
-        return new Candidate(
-                hasNoHeader ? new CsvLayout(delimiter, 0, 0, positionalNames) : createLayout(delimiter, rows, index),
-                matchCount * 10_000 + (matchCount > 0 ? fieldCount : 0));
-    }
-
-    private static CsvLayout createLayout(char delimiter, List<Row> rows, int headerIndex) {
-        Row header = rows.get(headerIndex);
-        List<String> names = IntStream.range(0, getWidth(header))
-                .mapToObj(index -> header.fields()[index].isEmpty() ? "column" + (index + 1) : header.fields()[index])
-                .toList();
-        return new CsvLayout(delimiter, header.lineNumber(), headerIndex, names);
-    }
-
-    /** Returns the number of fields up to the last one that is not empty. */
-    private static int getWidth(Row row) {
-        int width = row.fields().length;
-        while (width > 0 && row.fields()[width - 1].isEmpty()) {
-            width--;
+        if (fittingSamples.size() > 1) {
+            throw new NyalaException(
+                            SqlState.BAD_COPY_FILE_FORMAT,
+                            "its separator could be \"%s\" or \"%s\""
+                                    .formatted(fittingSamples.get(0).delimiter, fittingSamples.get(1).delimiter))
+                    .withHint("Name it with --delimiter.");
         }
-        return width;
+        return fittingSamples.isEmpty()
+                ? Collections.max(
+                        samples, Comparator.comparingInt(Sample::getFieldCount).thenComparing(Sample::isMostlySplit))
+                : fittingSamples.getFirst();
     }
 
-    private static <T> int findFirstMaximum(List<T> items, ToLongFunction<T> score) {
-        return IntStream.range(0, items.size())
-                .boxed()
-                .max(Comparator.comparingLong(index -> score.applyAsLong(items.get(index))))
-                .orElseThrow();
+    private static int countMatches(Sample sample, List<Column> columns) {
+        return ColumnMatcher.matchNames(getNames(sample.rows.getFirst()), columns)
+                .size();
+    }
+
+    private static List<String> getNames(Row header) {
+        return IntStream.range(0, header.getWidth())
+                .mapToObj(index -> {
+                    String name = header.isQuoted()[index] ? header.fields()[index] : header.fields()[index].strip();
+                    return name.isEmpty() ? "column" + (index + 1) : name;
+                })
+                .toList();
+    }
+
+    /** Whether every separator of header has a space beside it. */
+    private static boolean isPadded(Row header) {
+        String[] fields = header.fields();
+        return header.getWidth() > 1
+                && IntStream.range(1, header.getWidth())
+                        .allMatch(index -> fields[index - 1].endsWith(" ") || fields[index].startsWith(" "));
     }
 }

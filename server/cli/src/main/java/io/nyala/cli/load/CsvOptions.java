@@ -1,7 +1,9 @@
 package io.nyala.cli.load;
 
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -11,6 +13,12 @@ final class CsvOptions {
     enum DateOrder {
         dmy,
         mdy
+    }
+
+    /** What a quoted NULL marker in a text column means. */
+    enum QuotedNull {
+        NULL,
+        TEXT
     }
 
     @Option(
@@ -27,22 +35,47 @@ final class CsvOptions {
     @Nullable
     Charset encoding;
 
+    @Option(names = "--skip-lines", paramLabel = "COUNT", description = "The number of title lines in each CSV file.")
+    int skippedLineCount;
+
+    @Option(names = "--skip-empty-rows", description = "Leaves out the CSV records whose fields are all empty.")
+    boolean skipsEmptyRows;
+
+    @Option(names = "--trim", description = "Removes the spaces around unquoted CSV fields of text columns.")
+    boolean trimsSpaces;
+
+    @Option(
+            names = "--quoted-null",
+            paramLabel = "MEANING",
+            description = "Whether \"\" or a quoted --null value in a text column is NULL or TEXT.")
+    @Nullable
+    QuotedNull quotedNull;
+
+    @Option(names = "--header", description = "The first CSV record is a header, even if it looks like data.")
+    boolean hasHeader;
+
     @Option(names = "--no-header", description = "CSV files have no header, and their fields are in table order.")
     boolean hasNoHeader;
 
     @Option(
             names = "--null",
             paramLabel = "TEXT",
-            description = "A CSV value that means NULL, besides the empty one. May be repeated.")
+            description = "A CSV or directory value that means NULL, besides the empty one. May be repeated.")
     List<String> nullMarkers = List.of();
 
-    @Option(names = "--decimal-comma", description = "CSV numbers are written as 1234,5 or 1.234,5.")
+    @Option(
+            names = "--decimal-comma",
+            description = "Numbers in CSV files and directory names are written as 1234,5 or 1.234,5.")
     boolean hasDecimalComma;
 
     @Option(
             names = "--date-order",
             paramLabel = "ORDER",
-            description = "How to read CSV dates that end with the year: dmy or mdy.")
+            description = "How to read dates that end with the year: dmy or mdy.")
     @Nullable
     DateOrder dateOrder;
+
+    Charset getEncoding() {
+        return Objects.requireNonNullElse(encoding, StandardCharsets.UTF_8);
+    }
 }

@@ -7,28 +7,51 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** The records of a CSV file that are not blank, with their line numbers. */
+/** The records of a CSV file after the skipped lines, with their line numbers. */
 final class CsvRecords implements Closeable {
+    /** Stands for bytes that the encoding does not allow. No text may contain it. */
+    static final char INVALID_CHARACTER = 0;
+
     private static final int BUFFER_BYTES = 64 * 1024;
 
     /** @param lineNumber of the record's first line, from 1 */
-    record Row(long lineNumber, String[] fields) {}
+    record Row(long lineNumber, String[] fields, boolean[] isQuoted) {
+        /** Returns the number of fields up to the last one that has more than unquoted spaces. */
+        int getWidth() {
+            int width = fields.length;
+            while (width > 0 && (isQuoted[width - 1] ? fields[width - 1].isEmpty() : fields[width - 1].isBlank())) {
+                width--;
+            }
+            return width;
+        }
+
+        boolean isEmpty() {
+            return getWidth() == 0;
+        }
+
+        boolean isFullyQuoted() {
+            return IntStream.range(0, isQuoted.length).allMatch(index -> isQuoted[index]);
+        }
+    }
 
     private final RowHandler handler = new RowHandler();
     private final CsvReader<Row> reader;
@@ -40,16 +63,23 @@ final class CsvRecords implements Closeable {
                 .setInputStream(decompressContent(file.name(), content))
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
-        Charset charset = bytes.hasBOM()
-                ? Charset.forName(bytes.getBOMCharsetName())
-                : Objects.requireNonNullElse(options.encoding, StandardCharsets.UTF_8);
+        Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : options.getEncoding();
+        CharsetDecoder decoder = charset.newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith(String.valueOf(INVALID_CHARACTER));
+        BufferedReader text = new BufferedReader(new InputStreamReader(bytes, decoder));
+        for (int count = 0; count < options.skippedLineCount && text.readLine() != null; count++) {
+            handler.skippedLineCount++;
+        }
         reader = CsvReader.builder()
                 .fieldSeparator(delimiter)
                 .trimWhitespacesAroundQuotes(true)
                 .allowUnclosedQuote(false)
+                .skipEmptyLines(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .build(handler, new InputStreamReader(bytes, charset));
+                .build(handler, text);
         rows = reader.iterator();
     }
 
@@ -88,29 +118,33 @@ final class CsvRecords implements Closeable {
         return fileName.endsWith(".gz") ? new GZIPInputStream(content, BUFFER_BYTES) : content;
     }
 
-    /** Removes the white space around unquoted fields, and skips the records whose fields are all empty. */
     private static final class RowHandler extends AbstractBaseCsvCallbackHandler<Row> {
         private final List<String> fields = new ArrayList<>();
+        private boolean[] quotedFlags = new boolean[16];
+        private long skippedLineCount;
         private long lineNumber;
-        private boolean isBlank;
 
         @Override
         protected void handleBegin(long startingLineNumber) {
-            lineNumber = startingLineNumber;
+            lineNumber = skippedLineCount + startingLineNumber;
             fields.clear();
-            isBlank = true;
         }
 
         @Override
         protected void handleField(int fieldIndex, char[] buffer, int offset, int length, boolean isQuoted) {
-            String text = new String(buffer, offset, length);
-            fields.add(isQuoted ? text : text.strip());
-            isBlank &= fields.getLast().isEmpty();
+            fields.add(new String(buffer, offset, length));
+            quotedFlags = fieldIndex < quotedFlags.length ? quotedFlags : Arrays.copyOf(quotedFlags, 2 * fieldIndex);
+            quotedFlags[fieldIndex] = isQuoted;
         }
 
         @Override
-        protected @Nullable Row buildRecord() {
-            return isBlank ? null : new Row(lineNumber, fields.toArray(String[]::new));
+        protected void handleEmpty() {
+            handleField(0, new char[0], 0, 0, false);
+        }
+
+        @Override
+        protected Row buildRecord() {
+            return new Row(lineNumber, fields.toArray(String[]::new), Arrays.copyOf(quotedFlags, fields.size()));
         }
     }
 }

@@ -2,37 +2,25 @@ package io.nyala.cli.load;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.vector.DataType;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites CSV fields into the notation that the server parses. It refuses a value that could mean two things. */
+/**
+ * Rewrites CSV fields and the values of directory names into the notation that the server parses. It refuses a value
+ * that could mean two things.
+ */
 final class CsvValues {
     private static final Pattern COMMA_NUMBER =
-            Pattern.compile("[-+]?(\\d+|\\d{1,3}([. \u00A0\u202F]\\d{3})+)(,\\d+)?([eE][-+]?\\d+)?");
+            Pattern.compile("[-+]?(\\d+|[1-9]\\d{0,2}([. \u00A0\u202F]\\d{3})+)(,\\d+)?([eE][-+]?\\d+)?");
 
     /** A single comma without a point, as in 1,234, could be a decimal comma. */
-    private static final Pattern GROUPED_NUMBER = Pattern.compile("[-+]?\\d{1,3}((,\\d{3})+\\.\\d+|(,\\d{3}){2,})");
+    private static final Pattern GROUPED_NUMBER =
+            Pattern.compile("[-+]?[1-9]\\d{0,2}((,\\d{3})+\\.\\d+|(,\\d{3}){2,})");
 
     private static final Pattern YEAR_LAST_DATE =
             Pattern.compile("(\\d{1,2})([/.-])(\\d{1,2})\\2(\\d{4}|\\d{1,2})(\\D.*)?");
-
-    /** The kinds of column whose values have regional notations. */
-    enum Notation {
-        INTEGER,
-        NUMBER,
-        DATE,
-        OTHER;
-
-        static Notation ofType(String typeName) {
-            if (typeName.matches("smallint|integer|bigint")) {
-                return INTEGER;
-            } else if (typeName.matches("real|double precision|numeric[^\\[]*")) {
-                return NUMBER;
-            }
-            return typeName.matches("date|timestamp[^\\[]*") ? DATE : OTHER;
-        }
-    }
 
     private final CsvOptions options;
 
@@ -40,37 +28,28 @@ final class CsvValues {
         this.options = options;
     }
 
-    /** Returns null for NULL. */
+    boolean isNullMarker(String text) {
+        return text.isEmpty() || options.nullMarkers.contains(text);
+    }
+
+    /** Returns null for NULL. An empty directory value is text, since NULL has a marker of its own there. */
     @Nullable
-    String normalizeValue(String field, Notation notation) {
-        if (field.isEmpty() || options.nullMarkers.contains(field)) {
-            return null;
-        }
-        if (options.encoding == null && field.indexOf('\uFFFD') >= 0) {
-            throw new NyalaException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "\"" + field + "\" is not valid UTF-8")
-                    .withHint("Name the file's encoding, such as --encoding windows-1252.");
-        }
-        return switch (notation) {
-            case INTEGER -> removeZeroFraction(normalizeNumber(field));
-            case NUMBER -> normalizeNumber(field);
-            case DATE -> normalizeDate(field);
-            case OTHER -> field;
+    String normalizeDirectoryValue(DataType type, String text) {
+        return options.nullMarkers.contains(text) ? null : normalizeValue(type, text);
+    }
+
+    /** @param text no NULL marker, and without surrounding spaces unless type is a character type */
+    String normalizeValue(DataType type, String text) {
+        return switch (type.kind()) {
+            case SMALLINT, INTEGER, BIGINT -> removeZeroFraction(normalizeNumber(text));
+            case REAL, DOUBLE, NUMERIC -> normalizeNumber(text);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> normalizeDate(text);
+            default -> text;
         };
     }
 
     static boolean isCommaNumber(String field) {
         return COMMA_NUMBER.matcher(field).matches();
-    }
-
-    /** Whether number has a digit other than zero after the first scale fractional digits. */
-    static boolean exceedsScale(String number, int scale) {
-        int pointIndex = scale < number.length() ? number.indexOf('.') : -1;
-        for (int index = pointIndex + 1 + scale; pointIndex >= 0 && index < number.length(); index++) {
-            if (number.charAt(index) != '0') {
-                return true;
-            }
-        }
-        return false;
     }
 
     static boolean isYearLastDate(String field) {
@@ -82,7 +61,11 @@ final class CsvValues {
 
     /** pandas writes an integer column that has a missing value as floats. */
     private static String removeZeroFraction(String number) {
-        return number.endsWith(".0") ? number.substring(0, number.length() - 2) : number;
+        int end = number.length();
+        while (end > 0 && number.charAt(end - 1) == '0') {
+            end--;
+        }
+        return end > 1 && number.charAt(end - 1) == '.' ? number.substring(0, end - 1) : number;
     }
 
     private String normalizeNumber(String field) {

@@ -26,25 +26,36 @@ import org.jspecify.annotations.Nullable;
  * One file to load.
  *
  * @param name the path as the user would write it, with slashes; its column=value directories apply
+ * @param pathInTree the part of name below the directory that the user named
  * @param parquetSchema null for a CSV file
  */
 record InputFile(
-        Path path, String name, long sizeBytes, @Nullable FileSchema parquetSchema) {
+        Path path,
+        String name,
+        String pathInTree,
+        long sizeBytes,
+        @Nullable FileSchema parquetSchema) {
     private static final String PARQUET_MAGIC = "PAR1";
     private static final Pattern OTHER_FORMAT = Pattern.compile(
             "(?i)(\\.(7z|arrow|avro|bz2|feather|jsonl?|ndjson|ods|orc|tar|tgz|xls[bmx]?|xz|zip))(\\.gz|\\.zst)?$");
 
-    static List<InputFile> listFiles(Path root) throws IOException {
+    static List<InputFile> listFiles(Path root, Warnings warnings) throws IOException {
         if (!Files.exists(root)) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + root + "\" does not exist");
         }
         List<InputFile> files = new ArrayList<>();
-        for (SourceTree.SourceFile file : SourceTree.listFiles(root, Set.of(FileVisitOption.FOLLOW_LINKS))) {
+        for (SourceTree.SourceFile file :
+                SourceTree.listFiles(root, Set.of(FileVisitOption.FOLLOW_LINKS), warnings::printWarning)) {
             String name = StreamSupport.stream(file.path().normalize().spliterator(), false)
                     .map(Path::toString)
                     .collect(Collectors.joining("/", root.isAbsolute() ? "/" : "", ""));
             try {
-                files.add(new InputFile(file.path(), name, file.attributes().size(), readParquetSchema(file.path())));
+                files.add(new InputFile(
+                        file.path(),
+                        name,
+                        root.relativize(file.path()).toString(),
+                        file.attributes().size(),
+                        readParquetSchema(file.path())));
             } catch (IOException | NyalaException e) {
                 throw StorageErrors.addFileName(name, e);
             }

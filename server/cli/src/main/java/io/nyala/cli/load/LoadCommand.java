@@ -4,23 +4,25 @@ import io.nyala.cli.ConnectionOptions;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.text.SqlQuoting;
-import io.nyala.parquet.footer.FileColumn;
-import io.nyala.parquet.footer.FileSchema;
+import io.nyala.metadata.Column;
 import io.nyala.storage.StorageErrors;
+import io.nyala.storage.external.ColumnCoverage;
+import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.storage.external.PartitionPath;
 import io.nyala.storage.external.UploadStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -67,8 +69,15 @@ public final class LoadCommand implements Callable<Integer> {
             names = "--exclude-column",
             split = ",",
             paramLabel = "COLUMN",
-            description = "With --create, a column to leave out.")
+            description =
+                    "A column of the files that the table lacks, or that --create leaves out. * allows any that it lacks.")
     private List<String> excludedNames = List.of();
+
+    @Option(
+            names = "--allow-rounding",
+            description =
+                    "Converts values as INSERT does, instead of refusing those that a column cannot hold exactly.")
+    private boolean allowsRounding;
 
     @Option(names = "--label", paramLabel = "LABEL", description = "Makes a repeated load with this label a no-op.")
     private String label = "";
@@ -95,17 +104,20 @@ public final class LoadCommand implements Callable<Integer> {
         PrintWriter errorOutput = spec.commandLine().getErr();
         Warnings warnings = new Warnings(errorOutput);
         String sqlName = quoteTableName(tableName);
-        List<InputFile> files = InputFile.listFiles(root);
+        List<InputFile> files = InputFile.listFiles(root, warnings);
+        ColumnCoverage coverage = new ColumnCoverage(excludedNames, warnings::printWarning);
         try (Connection connection = connectionOptions.openConnection("nyala load");
                 Statement statement = connection.createStatement()) {
             String definition =
-                    shouldCreate && !hasTable(statement, sqlName) ? inferTable(files, sqlName, warnings) : null;
+                    shouldCreate && !hasTable(statement, sqlName) ? inferTable(files, sqlName, coverage) : null;
             statement.execute(
                     "BEGIN; SET LOCAL load_label = " + SqlQuoting.quoteLiteral(label) + "; SET LOCAL TIME ZONE 'UTC'");
             if (definition != null) {
                 statement.execute(definition);
             }
-            long rowCount = sendFiles(connection, new TargetTable(connection, sqlName, warnings), files, errorOutput);
+            TargetTable table = new TargetTable(
+                    sqlName, TargetTable.describeColumns(connection, sqlName), coverage, allowsRounding);
+            long rowCount = sendFiles(connection, table, files, errorOutput);
             statement.execute("COMMIT");
             if (!label.isEmpty() && statement.getWarnings() != null) {
                 output.println("Nothing loaded: " + statement.getWarnings().getMessage());
@@ -147,12 +159,9 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private String inferTable(List<InputFile> files, String sqlName, Warnings warnings) {
-        TableInference inference = new TableInference(csvOptions, excludedNames, warnings);
-        for (InputFile file : files) {
-            inference.addFile(
-                    file, Files.isDirectory(root) ? root.relativize(file.path()).toString() : "");
-        }
+    private String inferTable(List<InputFile> files, String sqlName, ColumnCoverage coverage) {
+        TableInference inference = new TableInference(csvOptions, coverage);
+        files.forEach(inference::addFile);
         return inference.createStatement(sqlName, partitionKey);
     }
 
@@ -160,10 +169,12 @@ public final class LoadCommand implements Callable<Integer> {
             throws IOException, SQLException {
         List<InputFile> parquetFiles =
                 files.stream().filter(file -> file.parquetSchema() != null).toList();
-        parquetFiles.forEach(file -> matchParquetColumns(table, file));
+        List<UploadStream.Entry> entries =
+                parquetFiles.stream().map(file -> createEntry(table, file)).toList();
         try (ProgressBar progress = new ProgressBar(
                 progressOutput, files.stream().mapToLong(InputFile::sizeBytes).sum())) {
-            long rowCount = parquetFiles.isEmpty() ? 0 : sendParquetFiles(connection, table, parquetFiles, progress);
+            long rowCount =
+                    parquetFiles.isEmpty() ? 0 : sendParquetFiles(connection, table, parquetFiles, entries, progress);
             for (InputFile file : files) {
                 try {
                     rowCount += file.parquetSchema() != null
@@ -177,34 +188,40 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    /** Only reports unmatched and rounded columns: the server matches them again. */
-    private static void matchParquetColumns(TargetTable table, InputFile file) {
-        FileSchema schema = Objects.requireNonNull(file.parquetSchema());
+    /** Checks the columns of a Parquet file before anything is sent. */
+    private UploadStream.Entry createEntry(TargetTable table, InputFile file) {
         try {
-            table.matchColumns(
-                            schema.columns().stream().map(FileColumn::name).toList(),
-                            PartitionPath.parseValues(file.name(), table.getColumns(), (_, text) -> text)
-                                    .keySet())
-                    .forEach((column, index) -> {
-                        if (schema.columns().get(index) instanceof FileColumn.Supported source
-                                && source.getType().isFixedNumeric()
-                                && source.getType().scale() > table.getScale(column)) {
-                            table.reportRounding(column);
-                        }
-                    });
+            Map<Column, Object> directoryTexts = table.getDirectoryTexts(file, csvOptions);
+            Set<Column> fileColumns = ColumnMatcher.matchColumns(
+                            Objects.requireNonNull(file.parquetSchema()), table.columns(), table.coverage())
+                    .keySet();
+            table.coverage()
+                    .reportMissingColumns(
+                            table.columns(),
+                            column -> fileColumns.contains(column) || directoryTexts.containsKey(column));
+            List<PartitionPath.Assignment> assignments = directoryTexts.entrySet().stream()
+                    .map(entry -> new PartitionPath.Assignment(entry.getKey().name(), (String) entry.getValue()))
+                    .toList();
+            return new UploadStream.Entry(file.name(), file.sizeBytes(), assignments);
         } catch (NyalaException e) {
             throw StorageErrors.addFileName(file.name(), e);
         }
     }
 
     private static long sendParquetFiles(
-            Connection connection, TargetTable table, List<InputFile> files, ProgressBar progress)
+            Connection connection,
+            TargetTable table,
+            List<InputFile> files,
+            List<UploadStream.Entry> entries,
+            ProgressBar progress)
             throws IOException, SQLException {
-        String sql = "COPY " + table.getSqlName() + " FROM STDIN (FORMAT " + UploadStream.COPY_FORMAT + ")";
+        String sql = "COPY %s FROM STDIN (FORMAT %s, EXCLUDE_COLUMNS *, ALLOW_ROUNDING %b)"
+                .formatted(table.sqlName(), UploadStream.COPY_FORMAT, table.allowsRounding());
         return CopyStream.copyData(connection, sql, stream -> {
             DataOutputStream output = new DataOutputStream(stream);
-            for (InputFile file : files) {
-                UploadStream.writeEntry(output, new UploadStream.Entry(file.name(), file.sizeBytes()));
+            for (int index = 0; index < files.size(); index++) {
+                InputFile file = files.get(index);
+                UploadStream.writeEntry(output, entries.get(index));
                 try (InputStream content = progress.openFile(file.path())) {
                     if (IOUtils.copyLarge(content, output) != file.sizeBytes()) {
                         throw new NyalaException(

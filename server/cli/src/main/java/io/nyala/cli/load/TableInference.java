@@ -10,9 +10,11 @@ import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.ValueFormat;
 import io.nyala.storage.StorageErrors;
+import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.storage.external.PartitionPath;
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -23,26 +25,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Derives the table that --create makes: the union of all files' columns, partitioned by their directories. */
 final class TableInference {
     private final CsvOptions options;
-    private final Warnings warnings;
-    private final Set<String> excludedNames;
+    private final ColumnCoverage coverage;
     private final Set<String> columnNames = new LinkedHashSet<>();
     private final Set<String> directoryNames = new LinkedHashSet<>();
     private final Map<String, DataType> parquetTypes = new HashMap<>();
     private final Map<String, TextTypeInference> textTypes = new HashMap<>();
 
-    TableInference(CsvOptions options, List<String> excludedNames, Warnings warnings) {
-        this.warnings = warnings;
+    TableInference(CsvOptions options, ColumnCoverage coverage) {
         this.options = options;
-        this.excludedNames =
-                excludedNames.stream().map(ColumnMatcher::normalizeName).collect(Collectors.toSet());
+        this.coverage = coverage;
     }
 
-    /** @param pathInTree the part of the file's name whose directories become columns */
-    void addFile(InputFile file, String pathInTree) {
+    void addFile(InputFile file) {
         try {
             FileSchema schema = file.parquetSchema();
             if (schema == null) {
@@ -50,19 +49,9 @@ final class TableInference {
             } else {
                 addParquetSchema(schema);
             }
+            PartitionPath.parseAssignments(file.pathInTree()).forEach(this::addDirectory);
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(file.name(), e);
-        }
-        for (PartitionPath.Assignment assignment : PartitionPath.parseAssignments(pathInTree)) {
-            String name = ColumnMatcher.normalizeName(assignment.name());
-            String text = assignment.text();
-            TextTypeInference inference = getTextType(name);
-            if (!excludedNames.contains(name)) {
-                directoryNames.add(name);
-            }
-            if (text != null && !text.equals("NULL")) {
-                inference.addValue(text);
-            }
         }
     }
 
@@ -72,12 +61,8 @@ final class TableInference {
         if (columnNames.isEmpty()) {
             throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "the files have no column to load");
         }
-        columnNames.forEach(name -> getTextType(name)
-                .suggestOption()
-                .ifPresent(text -> warnings.printWarning("column \"" + name + "\" " + text)));
         String columns = columnNames.stream()
-                .map(name -> SqlQuoting.quoteIdentifier(name) + " "
-                        + parquetTypes.getOrDefault(name, getTextType(name).getType()))
+                .map(name -> SqlQuoting.quoteIdentifier(name) + " " + chooseType(name))
                 .collect(Collectors.joining(", "));
         String key = (partitionKey.isEmpty()
                         ? directoryNames.stream()
@@ -88,12 +73,46 @@ final class TableInference {
                 + (key.isEmpty() ? "" : " PARTITIONED BY (" + key + ")");
     }
 
+    private DataType chooseType(String name) {
+        TextTypeInference inference = getTextType(name);
+        DataType textType = inference.getType();
+        DataType parquetType = parquetTypes.get(name);
+        DataType type = textType;
+        if (parquetType != null && !inference.hasValue()) {
+            type = parquetType;
+        } else if (parquetType != null && isNumber(parquetType) && isNumber(textType)) {
+            type = parquetType.kind().isFloatingPoint() ? parquetType : findCommonType(name, parquetType, textType);
+        } else if (parquetType != null) {
+            // Inference gives text for the notations of arrays, UUIDs and so on, and for codes such as 007.
+            type = isNumber(parquetType) ? DataType.TEXT : parquetType;
+        }
+        if (type.equals(DataType.TEXT) && !type.equals(parquetType)) {
+            inference.explainText().ifPresent(text -> coverage.warningSink().accept("column \"" + name + "\" " + text));
+        }
+        return type;
+    }
+
+    private static boolean isNumber(DataType type) {
+        return type.kind().isInteger() || type.kind().isFloatingPoint() || type.kind() == TypeKind.NUMERIC;
+    }
+
+    private void addDirectory(PartitionPath.Assignment assignment) {
+        String name = ColumnMatcher.normalizeName(assignment.name());
+        String text = assignment.text();
+        if (!coverage.isListed(name)) {
+            directoryNames.add(name);
+            if (text != null && !text.equals("NULL")) {
+                getTextType(name).addDirectoryValue(text);
+            }
+        }
+    }
+
     private void addParquetSchema(FileSchema schema) {
         List<String> names =
                 getColumnNames(schema.columns().stream().map(FileColumn::name).toList());
         for (int index = 0; index < names.size(); index++) {
             String name = names.get(index);
-            if (!excludedNames.contains(ColumnMatcher.normalizeName(name))) {
+            if (!coverage.isListed(name)) {
                 FileColumn.Supported column;
                 try {
                     column = ColumnMatcher.requireSupported(schema.columns().get(index));
@@ -114,34 +133,43 @@ final class TableInference {
 
     private void addCsvFile(InputFile file) throws IOException {
         CsvLayout layout = CsvLayout.detectLayout(file, List.of(), options);
-        layout.names().stream()
-                .filter(name -> name.matches("[-+]?\\d[-+\\d.:/ ]*"))
-                .findFirst()
-                .ifPresent(name -> warnings.printWarning(
-                        "\"%s\" in line %d is taken as a column name; if that line is data, use --no-header"
-                                .formatted(name, layout.headerLine())));
+        for (String name : layout.names()) {
+            if (!options.hasHeader && name.matches("[-+]?\\d[-+\\d.,:/ TZ]*")) {
+                throw CsvRecords.createError(layout.headerLine(), "\"" + name + "\" could be a column name or a value")
+                        .withHint("Use --header or --no-header.");
+            }
+        }
         List<String> names = getColumnNames(layout.names());
-        names.stream()
-                .filter(name -> !excludedNames.contains(ColumnMatcher.normalizeName(name)))
-                .forEach(columnNames::add);
         List<TextTypeInference> inferences =
-                names.stream().map(this::getTextType).toList();
-        try (CsvRecords records = layout.openRows(file, Files.newInputStream(file.path()), options)) {
+                names.stream().map(_ -> new TextTypeInference(options)).toList();
+        int[] fieldIndexes = IntStream.range(0, names.size())
+                .filter(index -> !coverage.isListed(names.get(index)))
+                .toArray();
+        try (CsvRecords records = layout.openRecords(file, Files.newInputStream(file.path()), options)) {
             for (Row row = records.readRow(); row != null; row = records.readRow()) {
-                String[] fields = layout.getFields(row);
-                for (int index = 0; index < fields.length; index++) {
-                    try {
-                        inferences.get(index).addField(fields[index], options);
-                    } catch (NyalaException e) {
-                        throw CsvRecords.addPosition(row.lineNumber(), names.get(index), e);
-                    }
+                if (layout.acceptRow(row, options)) {
+                    addFields(row, fieldIndexes, names, inferences);
                 }
+            }
+        }
+        for (int index : fieldIndexes) {
+            columnNames.add(names.get(index));
+            getTextType(names.get(index)).mergeInference(inferences.get(index), false);
+        }
+    }
+
+    private static void addFields(Row row, int[] fieldIndexes, List<String> names, List<TextTypeInference> inferences) {
+        for (int index : fieldIndexes) {
+            try {
+                inferences.get(index).addField(row.fields()[index]);
+            } catch (NyalaException e) {
+                throw CsvRecords.addPosition(row.lineNumber(), names.get(index), e);
             }
         }
     }
 
     private TextTypeInference getTextType(String name) {
-        return textTypes.computeIfAbsent(name, _ -> new TextTypeInference());
+        return textTypes.computeIfAbsent(name, _ -> new TextTypeInference(options));
     }
 
     /** Names that differ only in case keep their spelling. */

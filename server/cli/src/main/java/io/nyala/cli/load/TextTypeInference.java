@@ -1,9 +1,11 @@
 package io.nyala.cli.load;
 
-import io.nyala.cli.load.CsvValues.Notation;
+import io.nyala.common.NyalaException;
+import io.nyala.coordinator.copy.ExactText;
 import io.nyala.vector.DataType;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigDecimal;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -14,14 +16,27 @@ final class TextTypeInference {
     private static final String DATE_SYNTAX = "\\d{4}([-/])\\d{1,2}\\1\\d{1,2}";
     private static final String TIME_SYNTAX = "\\d{1,2}:\\d{2}(:\\d{2}(\\.\\d+)?)?";
 
-    private static final Set<String> NULL_MARKERS = Set.of("NA", "N/A", "#N/A", "NULL", "null", "None", "\\N");
+    /** A leading zero marks a code, and so does a plus sign before as many digits as a telephone number has. */
+    private static final String SIGN_SYNTAX = "(?!\\+\\d{7,}$)[-+]?";
 
-    /** In order of preference. A leading zero marks a code, which must stay text. */
+    private static final String DECIMAL_SYNTAX = SIGN_SYNTAX + "((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)";
+
+    /** Programs print an exponent after a point or with a sign. 12E3 is more often a code. */
+    private static final String SCIENTIFIC_SYNTAX = "(?!-?\\d+[eE]\\d)" + DECIMAL_SYNTAX + "([eE][-+]?\\d{1,3})?";
+
+    private static final Set<String> NULL_MARKERS = Set.of("NA", "N/A", "#N/A", "NULL", "null", "None", "\\N");
+    private static final Set<Syntax> NUMBERS = EnumSet.range(Syntax.INTEGER, Syntax.SCIENTIFIC);
+
+    /** Any decimal number of at most this many characters, without an exponent, is the shortest form of a double. */
+    private static final int MAX_SHORT_FLOAT_LENGTH = 15;
+
+    /** In order of preference. */
     private enum Syntax {
         BOOLEAN("t|f|(?i)true|false", DataType.BOOLEAN),
-        INTEGER("[-+]?(0|[1-9]\\d{0,17})", DataType.BIGINT),
-        DECIMAL("[-+]?((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)", DataType.NUMERIC),
-        FLOAT("(?i)[-+]?(((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)(e[-+]?\\d{1,3})?|nan|inf|infinity)", DataType.DOUBLE),
+        INTEGER(SIGN_SYNTAX + "(0|[1-9]\\d{0,17})", DataType.BIGINT),
+        DECIMAL(DECIMAL_SYNTAX, DataType.NUMERIC),
+        FLOAT(SCIENTIFIC_SYNTAX + "|(?i)[-+]?(nan|inf|infinity)", DataType.DOUBLE),
+        SCIENTIFIC(SCIENTIFIC_SYNTAX, DataType.NUMERIC),
         DATE(DATE_SYNTAX, DataType.DATE),
         TIMESTAMP(DATE_SYNTAX + "([ T]" + TIME_SYNTAX + ")?", DataType.TIMESTAMP),
         TIMESTAMPTZ(DATE_SYNTAX + "[ T]" + TIME_SYNTAX + " ?(Z|UTC|[-+]\\d{2}(:?\\d{2})?)", DataType.TIMESTAMPTZ),
@@ -38,57 +53,85 @@ final class TextTypeInference {
         }
     }
 
+    private final CsvOptions options;
+    private final CsvValues values;
     private final Set<Syntax> candidates = EnumSet.allOf(Syntax.class);
     private final LongSet seenShapes = new LongOpenHashSet();
+    private final DecimalSpellings spellings = new DecimalSpellings();
     private boolean hasValue;
+    private boolean isDirectoryLevel;
+    private String previousField = "";
 
     /** The value that ruled out the last candidate. */
     private String firstText = "";
 
-    private int integerDigitCount;
-    private int scale;
+    /** Whether firstText has the syntax of a type that cannot hold it. */
+    private boolean isFirstTextInvalid;
 
-    void addValue(String text) {
-        hasValue = true;
-        if (candidates.isEmpty() || !seenShapes.add(hashShape(text))) {
+    TextTypeInference(CsvOptions options) {
+        this.options = options;
+        values = new CsvValues(options);
+    }
+
+    boolean hasValue() {
+        return hasValue;
+    }
+
+    void addDirectoryValue(String text) {
+        isDirectoryLevel = true;
+        addField(text);
+    }
+
+    /** Adds a CSV field, in the regional notations that the options allow. */
+    void addField(String field) {
+        if (candidates.isEmpty() || field.equals(previousField)) {
             return;
         }
-        candidates.removeIf(syntax -> !syntax.pattern.matcher(text).matches());
-        firstText = text;
-        int point = text.indexOf('.');
-        integerDigitCount = Math.max(integerDigitCount, point < 0 ? text.length() : point);
-        scale = Math.max(scale, point < 0 ? 0 : text.length() - point - 1);
+        previousField = field;
+        String text = field.strip();
+        if (values.isNullMarker(text)) {
+            return;
+        } else if (options.hasDecimalComma && CsvValues.isCommaNumber(text)) {
+            text = values.normalizeValue(DataType.NUMERIC, text);
+        } else if (options.dateOrder != null && CsvValues.isYearLastDate(text)) {
+            text = values.normalizeValue(DataType.DATE, text);
+        } else if (options.hasDecimalComma && text.contains(".")) {
+            candidates.removeAll(NUMBERS);
+        }
+        addValue(text);
     }
 
-    /** Adds a CSV field, in the regional notations that options allow. */
-    void addField(String field, CsvOptions options) {
-        Notation notation = Notation.OTHER;
-        if (options.hasDecimalComma && CsvValues.isCommaNumber(field)) {
-            notation = Notation.NUMBER;
-        } else if (options.dateOrder != null && CsvValues.isYearLastDate(field)) {
-            notation = Notation.DATE;
-        } else if (options.hasDecimalComma && field.contains(".")) {
-            candidates.removeAll(EnumSet.of(Syntax.DECIMAL, Syntax.FLOAT));
+    /** @param isSameFile whether other has seen a part of the same file */
+    void mergeInference(TextTypeInference other, boolean isSameFile) {
+        if (!candidates.isEmpty() && other.hasValue) {
+            firstText = other.firstText;
+            isFirstTextInvalid = other.isFirstTextInvalid;
         }
-        String text = new CsvValues(options).normalizeValue(field, notation);
-        if (text != null) {
-            addValue(text);
-        }
+        candidates.retainAll(other.candidates);
+        hasValue |= other.hasValue;
+        isDirectoryLevel |= other.isDirectoryLevel;
+        spellings.mergeSpellings(other.spellings, isSameFile);
     }
 
-    /** Returns which option would probably give a text column another type. */
-    Optional<String> suggestOption() {
-        String option = null;
-        if (NULL_MARKERS.contains(firstText)) {
-            option = "--null '" + firstText + "'";
+    /** Returns why the column is text although it resembles another type. */
+    Optional<String> explainText() {
+        if (!candidates.isEmpty()) {
+            return hasValue && getType().equals(DataType.TEXT)
+                    ? Optional.of("is text, because a number type could merge values such as 1.1 and 1.10; "
+                            + "create the table first if they are the same")
+                    : Optional.empty();
+        }
+        String reason = null;
+        if (isFirstTextInvalid) {
+            reason = "no other type holds it exactly";
+        } else if (NULL_MARKERS.contains(firstText)) {
+            reason = "see --null '" + firstText + "'";
         } else if (firstText.contains(",") && CsvValues.isCommaNumber(firstText)) {
-            option = "--decimal-comma";
+            reason = "see --decimal-comma";
         } else if (CsvValues.isYearLastDate(firstText)) {
-            option = "--date-order";
+            reason = "see --date-order";
         }
-        return Optional.ofNullable(option)
-                .filter(_ -> candidates.isEmpty())
-                .map(name -> "is text because of \"" + firstText + "\"; see " + name);
+        return Optional.ofNullable(reason).map(text -> "is text because of \"" + firstText + "\"; " + text);
     }
 
     DataType getType() {
@@ -96,12 +139,48 @@ final class TextTypeInference {
             return DataType.TEXT;
         }
         Syntax syntax = candidates.iterator().next();
-        int precision = integerDigitCount + scale;
-        if (syntax != Syntax.DECIMAL || precision > DataType.MAX_PRECISION) {
-            return syntax.type;
+        if (NUMBERS.contains(syntax) && (spellings.mayMerge() || (isDirectoryLevel && spellings.hasMixedScales()))) {
+            return DataType.TEXT;
         }
-        return DataType.ofNumeric(
-                precision <= DataType.MAX_LONG_PRECISION ? DataType.MAX_LONG_PRECISION : DataType.MAX_PRECISION, scale);
+        return syntax == Syntax.DECIMAL ? spellings.getNumericType() : syntax.type;
+    }
+
+    private void addValue(String text) {
+        hasValue = true;
+        firstText = text;
+        if (seenShapes.add(hashShape(text))) {
+            candidates.removeIf(syntax -> !syntax.pattern.matcher(text).matches());
+        }
+        if (candidates.contains(Syntax.FLOAT) || candidates.contains(Syntax.SCIENTIFIC)) {
+            boolean isPlain = spellings.addNumber(text);
+            if (candidates.contains(Syntax.FLOAT)
+                    && (!isPlain || text.length() > MAX_SHORT_FLOAT_LENGTH)
+                    && !isShortestDouble(text)) {
+                candidates.remove(Syntax.FLOAT);
+                isFirstTextInvalid = candidates.isEmpty();
+            }
+        } else if (!candidates.isEmpty() && !isValid(candidates.iterator().next().type, text)) {
+            candidates.clear();
+            isFirstTextInvalid = true;
+        }
+    }
+
+    private static boolean isValid(DataType type, String text) {
+        try {
+            ExactText.parseValue(type, text);
+            return true;
+        } catch (NyalaException _) {
+            return false;
+        }
+    }
+
+    /** Whether a double prints as the same number, so that no two different numbers become one. */
+    private static boolean isShortestDouble(String text) {
+        if (!Character.isDigit(text.charAt(text.length() - 1)) && !text.endsWith(".")) {
+            return true;
+        }
+        double value = Double.parseDouble(text);
+        return Double.isFinite(value) && BigDecimal.valueOf(value).compareTo(new BigDecimal(text)) == 0;
     }
 
     /** Treats all digits alike, except a zero as the first. No Syntax tells two texts of one shape apart. */

@@ -13,7 +13,7 @@ final class Warnings {
         this.output = output;
     }
 
-    void printWarning(String text) {
+    synchronized void printWarning(String text) {
         if (printedTexts.add(text)) {
             output.println("warning: " + text);
         }

@@ -49,7 +49,7 @@ class ImportFilesTest extends ClientTestBase {
         writeFile(getPath(2, "t/day=2026-01-04/site=x/empty.parquet"), "id,note", ID_AND_NOTE);
         Files.writeString(getPath(2, "t/_SUCCESS"), "");
 
-        execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t'");
+        execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t' (EXCLUDE_COLUMNS (extra))");
 
         assertThat(List.of(countLinks(shared), countLinks(getPath(1, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"))))
                 .containsExactlyInAnyOrder(1, 2);

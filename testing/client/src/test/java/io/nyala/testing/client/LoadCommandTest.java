@@ -8,12 +8,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
-import io.nyala.cli.NyalaCommand;
 import io.nyala.vector.DataType;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,18 +18,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
-class LoadCommandTest extends ClientTestBase {
+class LoadCommandTest extends LoadTestBase {
     private static final String CREATE_TABLE =
             "CREATE TABLE t (id integer, full_name text, weight numeric(8,2), day date)";
     private static final List<String> EXPECTED_ROWS = List.of("1|Zoë, \"Z\"|1234.50|2026-02-01", "2|null|null|null");
-
-    @TempDir
-    Path directory;
 
     @Test
     void createsAPartitionedTableFromFilesThatDiffer() throws Exception {
@@ -82,7 +75,7 @@ class LoadCommandTest extends ClientTestBase {
     @Test
     void aFailedLoadStoresNothing() throws Exception {
         writeFile(directory.resolve("a.parquet"), "id", List.of(DataType.BIGINT), createRow(1L));
-        Files.writeString(directory.resolve("b.csv"), "id\nx\n");
+        Files.writeString(directory.resolve("b.csv"), "id\n\0\n");
         assertLoadFails(directory, "b.csv", "--create");
         assertFails("SELECT * FROM t", "42P01");
 
@@ -99,9 +92,10 @@ class LoadCommandTest extends ClientTestBase {
     @ValueSource(
             strings = {
                 "id,full_name,weight,day\n1,\"Zoë, \"\"Z\"\"\",1234.5,2026-02-01\n2,,,",
-                "\uFEFFID;Full Name;Weight;Day;\r\n1;\"Zoë, \"\"Z\"\"\";1234.5;2026-02-01;\r\n;;;;\r\n\r\n2;;;;\r\n",
-                "Shipments\r\rday\tweight\tfull_name\tid\r2026-02-01\t1234.5\tZoë, \"Z\"\t1\r\t\t\t2\r",
-                "sep=|\n\"id\"|\"full_name\"|\"weight\"|\"day\"\n1 | Zoë, \"Z\" | 1234.5 | 2026-02-01\n\"2\"|\"\"|\"\"|\"\"\n"
+                "\uFEFFID;Full Name;Weight;Day;\r\n1;\"Zoë, \"\"Z\"\"\";1234.5;2026-02-01;\r\n\r\n2;;;;\r\n",
+                "\r\rday\tweight\tfull_name\tid\r2026-02-01\t1234.5\tZoë, \"Z\"\t1\r\t\t\t2\r",
+                "sep=|\n\"id\"|\"full_name\"|\"weight\"|\"day\"\n1 |Zoë, \"Z\"| 1234.5 | 2026-02-01\n\"2\"|\"\"|\"\"|\"\"\n",
+                "id | full_name | weight | day\n1 | Zoë, \"Z\" | 1234.5 | 2026-02-01\n2 | | | \n"
             })
     void readsCsvAsPeopleSaveIt(String content) throws Exception {
         assertThat(runLoad(writeCsv(content, UTF_8), "--create").output()).contains("weight numeric(18,1)");
@@ -115,11 +109,18 @@ class LoadCommandTest extends ClientTestBase {
     }
 
     @Test
+    void skipsTitleLinesOnlyWhenAsked() throws Exception {
+        Path path = writeCsv("Shipments of \"May\n\nid;weight\n1;2\n2;3\n3\n", UTF_8);
+        assertLoadFails(path, "--skip-lines", "--create");
+        assertLoadFails(path, "line 6: it has no field", "--create", "--skip-lines", "1");
+    }
+
+    @Test
     void asksForAnOptionWhereCsvIsAmbiguous() throws Exception {
         execute(CREATE_TABLE);
         Path path = writeCsv("1;Zoë, \"Z\";1.234,5;01.02.2026\n2;NA;NA;NA\n", ISO_8859_1);
         List<String> options = new ArrayList<>();
-        for (String option : List.of("--no-header", "--encoding windows-1252", "--date-order dmy", "--decimal-comma")) {
+        for (String option : List.of("--encoding windows-1252", "--no-header", "--date-order dmy", "--decimal-comma")) {
             assertLoadFails(path, option, options.toArray(String[]::new));
             options.addAll(List.of(option.split(" ")));
         }
@@ -144,7 +145,7 @@ class LoadCommandTest extends ClientTestBase {
         assertThat(runLoad(path, "--create").output())
                 .contains("total_weight text, ok boolean")
                 .doesNotContain("warning");
-        assertThat(query("SELECT * FROM t ORDER BY 1")).containsExactly("a|null|t", "b| c |f");
+        assertThat(query("SELECT * FROM t ORDER BY 1")).containsExactly(" b | c |f", "a|null|t");
     }
 
     @Test
@@ -155,12 +156,10 @@ class LoadCommandTest extends ClientTestBase {
     }
 
     @Test
-    void warnsOfDoubtfulInferencesAndOfRounding() throws Exception {
-        assertThat(runLoad(writeCsv("7;b;c;d\n1.5;NA;1,5;1.2.2026\n1.5;1;2;\n", UTF_8), "--create")
-                        .output())
-                .contains("use --no-header", "see --null 'NA'", "see --decimal-comma", "see --date-order");
-        assertThat(runLoad(writeCsv("7\n1.500\n", UTF_8)).output()).doesNotContain("rounds");
-        assertThat(runLoad(writeCsv("7\n1.55\n", UTF_8)).output()).contains("numeric(18,1), and rounds");
+    void warnsOfDoubtfulInferences() throws Exception {
+        assertThat(assertLoadSucceeds(
+                        writeCsv("7;b;c;d\n1.5;NA;1,5;1.2.2026\n1.5;1;2;\n", UTF_8), "--create", "--header"))
+                .contains("see --null 'NA'", "see --decimal-comma", "see --date-order");
     }
 
     @Test
@@ -178,24 +177,5 @@ class LoadCommandTest extends ClientTestBase {
 
     private Path writeCsv(String content, Charset charset) throws IOException {
         return Files.writeString(directory.resolve("input.csv"), content, charset);
-    }
-
-    private void assertLoadFails(Path path, String expectedText, String... options) {
-        ProcessResult result = runLoad(path, options);
-        assertThat(result.output()).contains(expectedText);
-        assertThat(result.exitStatus()).isOne();
-    }
-
-    private ProcessResult runLoad(Path path, String... options) {
-        List<String> arguments = new ArrayList<>(
-                List.of("load", "--url", cluster.getSqlUrl(1), "--table", schemaName + ".t", path.toString()));
-        arguments.addAll(List.of(options));
-        StringWriter output = new StringWriter();
-        PrintWriter writer = new PrintWriter(output, true);
-        int exitStatus = NyalaCommand.createCommandLine()
-                .setOut(writer)
-                .setErr(writer)
-                .execute(arguments.toArray(String[]::new));
-        return new ProcessResult(exitStatus, output.toString());
     }
 }

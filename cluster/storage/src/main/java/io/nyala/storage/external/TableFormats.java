@@ -1,0 +1,58 @@
+package io.nyala.storage.external;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses the trees of table formats whose log decides which files and rows are current. */
+final class TableFormats {
+    private TableFormats() {}
+
+    /** Throws if path, as written or with its symbolic links resolved, is such a tree or lies inside one. */
+    static void checkAncestors(Path path) throws IOException {
+        for (Path start : List.of(path.toAbsolutePath().normalize(), path.toRealPath())) {
+            for (Path ancestor = start; ancestor != null; ancestor = ancestor.getParent()) {
+                checkDirectory(ancestor);
+            }
+        }
+    }
+
+    /** Throws if directory is the root of such a tree. */
+    static void checkDirectory(Path directory) throws IOException {
+        String description = describeFormat(directory);
+        if (description != null) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "directory \"%s\" holds %s, whose data files may contain deleted, replaced or uncommitted rows"
+                                    .formatted(directory, description))
+                    .withHint("Export its current rows as plain Parquet files, and load those.");
+        }
+    }
+
+    private static @Nullable String describeFormat(Path directory) throws IOException {
+        if (Files.exists(directory.resolve("_delta_log"))) {
+            return "a Delta Lake table";
+        } else if (Files.exists(directory.resolve(".hoodie"))
+                || Files.exists(directory.resolve(".hoodie_partition_metadata"))) {
+            return "an Apache Hudi table";
+        } else if (Files.exists(directory.resolve("_spark_metadata"))) {
+            return "the output of Spark Structured Streaming";
+        }
+        return hasIcebergMetadata(directory.resolve("metadata")) ? "an Apache Iceberg table" : null;
+    }
+
+    private static boolean hasIcebergMetadata(Path directory) throws IOException {
+        if (!Files.isDirectory(directory) || !Files.isReadable(directory)) {
+            return false;
+        }
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(directory, "{*.metadata.json,*.metadata.json.gz,version-hint.text}")) {
+            return files.iterator().hasNext();
+        }
+    }
+}

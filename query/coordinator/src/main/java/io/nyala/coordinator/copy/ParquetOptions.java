@@ -1,0 +1,39 @@
+package io.nyala.coordinator.copy;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.storage.external.ColumnCoverage;
+import io.nyala.storage.external.UploadStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The options of COPY FROM with FORMAT parquet, which is one file, or parquet_tree, which is an UploadStream.
+ *
+ * @param allowsRounding whether values are converted as in an assignment, instead of exactly
+ */
+public record ParquetOptions(boolean isTree, boolean allowsRounding, ColumnCoverage coverage) {
+    private static final String FILE_FORMAT = "parquet";
+    private static final Set<String> NAMES = Set.of("format", CopyOptions.ALLOW_ROUNDING, ColumnCoverage.OPTION_NAME);
+
+    public static boolean hasParquetFormat(Map<String, String> options) {
+        String format = options.get("format");
+        return FILE_FORMAT.equalsIgnoreCase(format) || UploadStream.COPY_FORMAT.equalsIgnoreCase(format);
+    }
+
+    public static ParquetOptions parseOptions(
+            Map<String, String> options, List<String> columnNames, Consumer<String> warningSink) {
+        if (!NAMES.containsAll(options.keySet()) || !columnNames.isEmpty()) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "COPY format \"parquet\" matches columns by name, and takes no column list, and no option except "
+                            + "ALLOW_ROUNDING and EXCLUDE_COLUMNS");
+        }
+        return new ParquetOptions(
+                !FILE_FORMAT.equalsIgnoreCase(options.get("format")),
+                CopyOptions.parseRounding(options, false),
+                ColumnCoverage.parseOption(options.get(ColumnCoverage.OPTION_NAME), warningSink));
+    }
+}

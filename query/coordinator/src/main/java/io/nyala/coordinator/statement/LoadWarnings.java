@@ -1,0 +1,20 @@
+package io.nyala.coordinator.statement;
+
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.session.Session;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Collects the distinct warnings of a load from any thread, for the session's thread to send. */
+final class LoadWarnings {
+    private final Set<String> messages = new LinkedHashSet<>();
+
+    synchronized void addWarning(String message) {
+        messages.add(message);
+    }
+
+    synchronized void sendWarnings(Session session) {
+        messages.forEach(message -> session.sendNotice(Notice.ofWarning(SqlState.WARNING, message)));
+    }
+}

@@ -1,0 +1,166 @@
+package io.nyala.cli.load;
+
+import io.nyala.cli.load.CsvRecords.Row;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.copy.ExactText;
+import io.nyala.coordinator.format.OutputBuffer;
+import io.nyala.metadata.Column;
+import io.nyala.storage.external.ColumnMatcher;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the records of one CSV file into lines of COPY's text format. Thread-safe. */
+final class CsvRowEncoder {
+    /**
+     * @param fieldIndex -1 if the column has directoryText in every row
+     * @param isText whether spaces and emptiness are part of the column's values
+     */
+    private record Source(
+            Column column,
+            int fieldIndex,
+            boolean isText,
+            boolean hasDirectory,
+            @Nullable String directoryText) {}
+
+    private final CsvLayout layout;
+    private final CsvOptions options;
+    private final CsvValues values;
+    private final List<Source> sources = new ArrayList<>();
+    private final boolean hasTypedField;
+    private volatile boolean hasQuotedNull;
+    private volatile boolean hasUnquotedNull;
+
+    /** @param directoryTexts as TargetTable.getDirectoryTexts returns them */
+    CsvRowEncoder(CsvLayout layout, TargetTable table, Map<Column, Object> directoryTexts, CsvOptions options) {
+        this.layout = layout;
+        this.options = options;
+        values = new CsvValues(options);
+        Map<Column, Integer> indexes = ColumnMatcher.matchNames(layout.names(), table.columns());
+        table.coverage().checkInputNames(layout.names(), indexes.values());
+        for (Column column : table.columns()) {
+            if (indexes.containsKey(column) || directoryTexts.containsKey(column)) {
+                TypeKind kind = column.type().kind();
+                sources.add(new Source(
+                        column,
+                        indexes.getOrDefault(column, -1),
+                        kind.isCharacter() || kind == TypeKind.BYTEA,
+                        directoryTexts.containsKey(column),
+                        (String) directoryTexts.get(column)));
+            }
+        }
+        table.coverage().reportMissingColumns(table.columns(), getColumns()::contains);
+        hasTypedField = sources.stream().anyMatch(source -> source.fieldIndex >= 0 && !source.isText);
+    }
+
+    /** Returns the columns of a line, in order. */
+    List<Column> getColumns() {
+        return sources.stream().map(Source::column).toList();
+    }
+
+    void appendRow(OutputBuffer text, Row row) {
+        for (Source source : sources) {
+            try {
+                String value = source.fieldIndex < 0 ? source.directoryText : readField(row, source);
+                if (source.hasDirectory && !Objects.equals(value, source.directoryText)) {
+                    checkDirectoryValue(source, value);
+                }
+                appendValue(text, value);
+            } catch (NyalaException e) {
+                throw CsvRecords.addPosition(row.lineNumber(), source.column.name(), e);
+            }
+            text.writeByte('\t');
+        }
+        text.getArray()[text.getLength() - 1] = '\n';
+    }
+
+    /** Returns null for NULL. */
+    private @Nullable String readField(Row row, Source source) {
+        String field = row.fields()[source.fieldIndex];
+        boolean isQuoted = row.isQuoted()[source.fieldIndex];
+        if (field.indexOf(CsvRecords.INVALID_CHARACTER) >= 0) {
+            throw new NyalaException(
+                            SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                            "\"%s\" is not valid %s text, or contains a zero byte"
+                                    .formatted(field.replace(CsvRecords.INVALID_CHARACTER, '?'), options.getEncoding()))
+                    .withHint("Name the file's encoding, such as --encoding windows-1252.");
+        }
+        String text = source.isText && (isQuoted || !layout.isPadded()) ? field : field.strip();
+        if (!values.isNullMarker(text)) {
+            return values.normalizeValue(source.column.type(), text);
+        } else if (isQuoted && source.isText) {
+            return isQuotedMarkerNull(row) ? null : text;
+        } else if (!isQuoted && !hasUnquotedNull) {
+            hasUnquotedNull = true;
+            checkNullNotation();
+        }
+        return null;
+    }
+
+    /** Quotes make a NULL marker text, except from a program that quotes even numbers, and has no other way. */
+    private boolean isQuotedMarkerNull(Row row) {
+        if (options.quotedNull != null) {
+            return options.quotedNull == CsvOptions.QuotedNull.NULL;
+        }
+        boolean isNull = hasTypedField && row.isFullyQuoted();
+        if (isNull && !hasQuotedNull) {
+            hasQuotedNull = true;
+            checkNullNotation();
+        }
+        return isNull;
+    }
+
+    private void checkNullNotation() {
+        if (hasQuotedNull && hasUnquotedNull) {
+            throw new NyalaException(
+                            SqlState.BAD_COPY_FILE_FORMAT,
+                            "the file has missing values with and without quotes, so a quoted one could be NULL or text")
+                    .withHint("Use --quoted-null TEXT or --quoted-null NULL.");
+        }
+    }
+
+    private static void checkDirectoryValue(Source source, @Nullable String text) {
+        if (text == null
+                || source.directoryText == null
+                || Values.compareValues(
+                                ExactText.parseValue(source.column.type(), text),
+                                ExactText.parseValue(source.column.type(), source.directoryText))
+                        != 0) {
+            throw new NyalaException(
+                    SqlState.DATA_EXCEPTION,
+                    "the field and the directory disagree: %s and %s"
+                            .formatted(Objects.toString(text, "NULL"), Objects.toString(source.directoryText, "NULL")));
+        }
+    }
+
+    private static void appendValue(OutputBuffer text, @Nullable String value) {
+        if (value == null) {
+            text.writeText("\\N");
+        } else if (!appendPlainValue(text, value)) {
+            text.writeText(value.replace("\\", "\\\\")
+                    .replace("\t", "\\t")
+                    .replace("\n", "\\n")
+                    .replace("\r", "\\r"));
+        }
+    }
+
+    /** Returns false, and appends nothing, unless value is printable ASCII without a backslash. */
+    private static boolean appendPlainValue(OutputBuffer text, String value) {
+        byte[] bytes = text.reserveBytes(value.length());
+        int start = text.getLength();
+        for (int index = 0; index < value.length(); index++) {
+            char character = value.charAt(index);
+            if (character < ' ' || character > '~' || character == '\\') {
+                return false;
+            }
+            bytes[start + index] = (byte) character;
+        }
+        text.setLength(start + value.length());
+        return true;
+    }
+}

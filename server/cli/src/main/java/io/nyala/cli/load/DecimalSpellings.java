@@ -1,0 +1,89 @@
+package io.nyala.cli.load;
+
+import io.nyala.vector.DataType;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/** Finds out whether the trailing zeros of a column's numbers carry meaning, as in the versions 1.1 and 1.10. */
+final class DecimalSpellings {
+    private static final int MAX_REMEMBERED_COUNT = 8192;
+
+    /** The number of fractional digits with which each value was written, by a hash of the value. */
+    private final Long2IntMap scalesByValue = new Long2IntOpenHashMap();
+
+    private int integerDigitCount;
+    private int minScale = Integer.MAX_VALUE;
+    private int maxScale;
+
+    /** Whether a fraction other than the .0 of a printed float ends with a zero. */
+    private boolean hasPaddedFraction;
+
+    private boolean hasTwoSpellings;
+
+    /** Returns false, and ignores text, if it has an exponent or is no finite number. */
+    boolean addNumber(String text) {
+        int pointIndex = text.length();
+        long hash = 0;
+        long valueHash = 0;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character > '9') {
+                return false;
+            }
+            pointIndex = character == '.' ? index : pointIndex;
+            hash = character == '+' ? hash : hash * 1_000_003 + character;
+            valueHash = index < pointIndex || character > '0' ? hash : valueHash;
+        }
+        int scale = Math.max(0, text.length() - pointIndex - 1);
+        integerDigitCount = Math.max(integerDigitCount, pointIndex);
+        minScale = Math.min(minScale, scale);
+        maxScale = Math.max(maxScale, scale);
+        hasPaddedFraction |= scale > 1 && text.endsWith("0");
+        rememberScale(valueHash, scale, true);
+        return true;
+    }
+
+    void mergeSpellings(DecimalSpellings other, boolean isSameFile) {
+        integerDigitCount = Math.max(integerDigitCount, other.integerDigitCount);
+        minScale = Math.min(minScale, other.minScale);
+        maxScale = Math.max(maxScale, other.maxScale);
+        hasPaddedFraction |= other.hasPaddedFraction;
+        hasTwoSpellings |= other.hasTwoSpellings;
+        for (Long2IntMap.Entry entry : other.scalesByValue.long2IntEntrySet()) {
+            rememberScale(entry.getLongKey(), entry.getIntValue(), isSameFile);
+        }
+    }
+
+    boolean hasMixedScales() {
+        return minScale < maxScale;
+    }
+
+    /** Whether one number has two spellings, or may have among more values than are remembered. */
+    boolean mayMerge() {
+        return hasTwoSpellings || (isFull() && hasPaddedFraction && hasMixedScales());
+    }
+
+    /** Only unconstrained numeric keeps the trailing zeros of each value. */
+    DataType getNumericType() {
+        int precision = integerDigitCount + maxScale;
+        if (precision > DataType.MAX_PRECISION || (hasPaddedFraction && hasMixedScales())) {
+            return DataType.NUMERIC;
+        }
+        return DataType.ofNumeric(
+                precision <= DataType.MAX_LONG_PRECISION ? DataType.MAX_LONG_PRECISION : DataType.MAX_PRECISION,
+                maxScale);
+    }
+
+    private boolean isFull() {
+        return scalesByValue.size() == MAX_REMEMBERED_COUNT;
+    }
+
+    /** 7 in one file and 7.0 in another are one number: pandas writes floats if the file has a missing value. */
+    private void rememberScale(long valueHash, int scale, boolean isSameFile) {
+        if (!isFull()) {
+            int knownScale = scalesByValue.getOrDefault(valueHash, scale);
+            hasTwoSpellings |= knownScale != scale && (isSameFile || knownScale + scale > 1);
+            scalesByValue.put(valueHash, scale);
+        }
+    }
+}
