@@ -16,3 +16,4 @@ SELECT table_schema, table_name, table_type FROM information_schema.tables WHERE
 SELECT attname, format_type(atttypid, atttypmod), attnotnull FROM pg_attribute WHERE attrelid = 'freight.shipments'::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
 SELECT tablename, tableowner FROM pg_tables WHERE schemaname = 'freight' ORDER BY 1
 SELECT rolname, rolsuper, rolcanlogin FROM pg_roles WHERE rolname IN ('admin', 'analysts', 'kim', 'lee') ORDER BY 1
+SELECT * FROM merged ORDER BY id

@@ -66,3 +66,15 @@ TRUNCATE truncated;
 CREATE VIEW totals AS SELECT day, count(*) AS row_count FROM freight.shipments GROUP BY day;
 CREATE USER lee PASSWORD 'password of lee';
 GRANT SELECT ON totals TO lee;
+
+-- A compaction, and removals in transactions. Their log entries must replay to the same deltas.
+CREATE TABLE merged (id integer, region text, day integer) PARTITIONED BY (region, day);
+SELECT format('INSERT INTO merged SELECT %s * 10 + day, ''north'', day FROM generate_series(1, 4) AS series (day)', i) FROM generate_series(1, 4) AS series (i)
+\gexec
+SELECT pg_sleep(8) \gset
+SELECT 1 / (count(*) = 4)::integer AS compacted FROM system.files WHERE table_name = 'merged' \gset
+BEGIN;
+ALTER TABLE merged DROP PARTITION (day <= 2, region = 'north');
+INSERT OVERWRITE merged SELECT sum(id), region, day FROM merged WHERE day = 3 GROUP BY region, day;
+TRUNCATE truncated;
+COMMIT;
