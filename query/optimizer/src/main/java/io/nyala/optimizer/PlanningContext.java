@@ -26,6 +26,11 @@ public record PlanningContext(
         return isBeneficial || !isEnabled(OptionalRule.CHECK_BENEFITS);
     }
 
+    /** Throws if the statement has been cancelled or has timed out. A loop whose length the query decides must call it. */
+    public void checkCancellation() {
+        evaluationContext.monitor().checkCancellation();
+    }
+
     public boolean isEnabled(OptionalRule rule) {
         return !disabledRules.contains(rule);
     }

@@ -18,8 +18,11 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WriteStatistics;
+import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.parser.SqlParser;
 import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.vector.DataType;
@@ -31,7 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Plans SQL against tables that have manifests and statistics but no data. Every plan is checked by PlanValidator. */
+/** Plans SQL against tables that have manifests and statistics but no data. Every plan is validated, and encoded and decoded. */
 final class PlannerFixture {
     static final LocalDate FIRST_DAY = LocalDate.of(2026, 1, 1);
     private static final EvaluationContext CONTEXT =
@@ -82,7 +85,10 @@ final class PlannerFixture {
             Set<OptionalRule> disabledRules) {
         PlannedQuery planned =
                 QueryPlanner.planQuery(root, resultColumns, createContext(allocator, workerCount, disabledRules));
-        PlanValidator.validatePlan(planned);
+        for (Fragment fragment : planned.plan().fragments()) {
+            assertThat(PlanCodec.decodeFragment(PlanCodec.encodeFragment(fragment)))
+                    .isEqualTo(fragment);
+        }
         return planned;
     }
 

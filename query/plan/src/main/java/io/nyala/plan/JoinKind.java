@@ -28,4 +28,12 @@ public enum JoinKind {
     public boolean emitsRightColumns() {
         return this != SEMI && this != ANTI && this != MARK;
     }
+
+    /** Whether a left row without a match affects the result. */
+    public boolean keepsUnmatchedLeftRows() {
+        return switch (this) {
+            case LEFT, FULL, ANTI, SINGLE, MARK -> true;
+            case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI, RIGHT_MARK -> false;
+        };
+    }
 }

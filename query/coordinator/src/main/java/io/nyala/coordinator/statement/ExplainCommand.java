@@ -8,7 +8,8 @@ import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.optimizer.SecurityBarriers;
+import io.nyala.optimizer.planner.QueryPlanner;
+import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.vector.DataType;
@@ -53,7 +54,7 @@ final class ExplainCommand implements Command {
         List<String> lines = new ArrayList<>();
         if (SecurityBarriers.containsBarrier(plan.analyzedRoot())) {
             lines.addAll(
-                    SecurityBarriers.explainPlan(plan.analyzedRoot(), context.createPlanningContext(plan.scope())));
+                    QueryPlanner.explainWithoutData(plan.analyzedRoot(), context.createPlanningContext(plan.scope())));
             lines.add("Fragments, estimates and measurements are not shown: they depend on rows that a view excludes");
         } else {
             lines.addAll(PlanPrinter.formatPlan(plan.query().plan(), annotations));

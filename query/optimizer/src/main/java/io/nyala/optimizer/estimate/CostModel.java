@@ -2,6 +2,8 @@ package io.nyala.optimizer.estimate;
 
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.partition.PrunedScan;
+import io.nyala.plan.ScanCost;
+import io.nyala.plan.ShuffleSizing;
 
 /** The CPU time of operators in nanoseconds, summed over all nodes. Only the ratios between the constants matter. */
 public final class CostModel {
@@ -22,17 +24,16 @@ public final class CostModel {
     private static final double TRANSFER_ROW_NANOS = 4;
     private static final double TRANSFER_BYTE_NANOS = 1;
     private static final double SCAN_BYTE_NANOS = 0.5;
-    private static final double FILE_NANOS = 100_000;
+
     /** One sender and receiver pair of an exchange, which carries at least one message. */
     private static final double STREAM_NANOS = 40_000;
 
     /** The set-up of a fragment on one node, and the latency of waiting for it. */
     private static final double STAGE_NANOS = 400_000;
 
-    /** These two bound the parallelism that a shuffle is credited with. The scheduler chooses the actual receivers. */
-    private static final double SHUFFLE_BYTES_PER_NODE = 2 << 20;
+    /** What the coordinator processes in the time that a shuffle needs to start. */
+    private static final double GATHER_BYTES = 2 << 20;
 
-    private static final int WIDE_SHUFFLE_NODE_COUNT = 48;
     /** What the coordinator merges in the time that a receiver needs for one more stream. */
     private static final double GATHER_BYTES_PER_SENDER = 20_000;
     /** The share of a node's query memory that the rows of one broadcast build side may fill. */
@@ -97,7 +98,8 @@ public final class CostModel {
     }
 
     private double estimatePartitioning(Estimate probe, Estimate build) {
-        int receiverCount = estimateReceiverCount(probe.getTotalBytes() + build.getTotalBytes());
+        int receiverCount = estimateReceiverCount(
+                probe.getTotalBytes() + build.getTotalBytes(), Math.max(probe.nodeCount(), build.nodeCount()));
         return estimateShuffle(probe, probe.nodeCount(), receiverCount)
                 + estimateShuffle(build, build.nodeCount(), receiverCount)
                 + estimateBuild(build);
@@ -148,18 +150,15 @@ public final class CostModel {
     }
 
     public double estimateScan(PrunedScan files, double rowBytes) {
-        return files.getFileCount() * FILE_NANOS + (double) files.getRowCount() * rowBytes * SCAN_BYTE_NANOS;
+        return files.getFileCount() * ScanCost.FILE_NANOS + (double) files.getRowCount() * rowBytes * SCAN_BYTE_NANOS;
     }
 
     public boolean fitsEveryNode(Estimate build) {
         return build.getTotalBytes() <= maxBroadcastBytes;
     }
 
-    public int estimateReceiverCount(double byteCount) {
-        return Math.clamp(
-                (long) Math.ceil(byteCount / SHUFFLE_BYTES_PER_NODE),
-                1,
-                Math.min(workerCount, WIDE_SHUFFLE_NODE_COUNT));
+    public int estimateReceiverCount(double byteCount, int senderCount) {
+        return Math.min(workerCount, ShuffleSizing.getReceiverCount((long) byteCount, senderCount));
     }
 
     public int estimateScanNodeCount(long fileCount) {
@@ -179,12 +178,12 @@ public final class CostModel {
     int estimateMergingNodeCount(Estimate states) {
         return prefersGather(states.getTotalBytes(), states.nodeCount())
                 ? 1
-                : estimateReceiverCount(states.getTotalBytes());
+                : estimateReceiverCount(states.getTotalBytes(), states.nodeCount());
     }
 
     /** Whether the coordinator processes byteCount bytes sooner than a shuffle delivers them to other nodes. */
     public boolean prefersGather(double byteCount, int senderCount) {
-        return byteCount <= SHUFFLE_BYTES_PER_NODE + senderCount * GATHER_BYTES_PER_SENDER;
+        return byteCount <= GATHER_BYTES + senderCount * GATHER_BYTES_PER_SENDER;
     }
 
     private double estimateTransfer(Estimate input) {

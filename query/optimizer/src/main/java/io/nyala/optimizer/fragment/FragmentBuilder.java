@@ -9,12 +9,12 @@ import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.DataFile;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
+import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.DistributedPlan;
@@ -101,7 +101,11 @@ final class FragmentBuilder {
         double byteCount = estimate.getTotalBytes();
         return new Distribution(
                 List.of(new Branch(
-                        node, Placement.HASH, byteCount, costModel.estimateReceiverCount(byteCount), Branch.ANY_GROUP)),
+                        node,
+                        Placement.HASH,
+                        byteCount,
+                        costModel.estimateReceiverCount(byteCount, input.getNodeCount()),
+                        Branch.ANY_GROUP)),
                 Plans.mapList(hashColumns, Set::of));
     }
 

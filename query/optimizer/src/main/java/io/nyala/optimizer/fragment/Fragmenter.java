@@ -5,10 +5,10 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
@@ -205,7 +205,8 @@ public final class Fragmenter {
         boolean isEven = !commonKeys.isEmpty()
                 && context.isEnabled(OptionalRule.ALIGN_PARTITIONING)
                 && context.acceptsRewrite(estimate.columns().estimateGroupCount(commonKeys, estimate.rowCount())
-                        >= MIN_VALUES_PER_NODE * costModel.estimateReceiverCount(estimate.getTotalBytes()));
+                        >= MIN_VALUES_PER_NODE
+                                * costModel.estimateReceiverCount(estimate.getTotalBytes(), estimate.nodeCount()));
         return isEven ? commonKeys : keys;
     }
 

@@ -4,11 +4,11 @@ import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
-import io.nyala.optimizer.estimate.Replication;
+import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.state.Replication;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKey;
@@ -111,7 +111,8 @@ final class JoinDistributor {
             Join join, Distribution left, @Nullable Distribution right, List<JoinKey> keys) {
         Estimate probe = estimator.estimateNode(join.left());
         Estimate build = estimator.estimateNode(join.right());
-        int receiverCount = costModel.estimateReceiverCount(probe.getTotalBytes() + build.getTotalBytes());
+        int receiverCount = costModel.estimateReceiverCount(
+                probe.getTotalBytes() + build.getTotalBytes(), Math.max(left.getNodeCount(), build.nodeCount()));
         double cost = costModel.estimateBuild(build);
         if (left.findKeyIndexes(Plans.mapList(keys, JoinKey::left)) == null) {
             cost += costModel.estimateShuffle(probe, left.getNodeCount(), receiverCount)
@@ -155,7 +156,10 @@ final class JoinDistributor {
                 replaceInputs(join, leftBranch.node(), rightBranch.node()),
                 leftBranch.placement(),
                 inputBytes,
-                left.isOnCoordinator() ? 1 : costModel.estimateReceiverCount(inputBytes),
+                left.isOnCoordinator()
+                        ? 1
+                        : costModel.estimateReceiverCount(
+                                inputBytes, estimator.estimateNode(join).nodeCount()),
                 Math.max(leftBranch.nodeGroup(), rightBranch.nodeGroup()));
         // The columns of a NULL-extended side no longer tell the node of a row.
         List<Set<Column>> partitioning = switch (join.kind()) {

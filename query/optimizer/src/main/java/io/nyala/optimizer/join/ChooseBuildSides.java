@@ -1,8 +1,9 @@
 package io.nyala.optimizer.join;
 
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.Estimate;
-import io.nyala.optimizer.estimate.Replication;
+import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.state.Replication;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
@@ -10,13 +11,14 @@ import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanTraversal;
 
 /** Swaps the inputs of each join if building the hash table of its left input is cheaper. */
-public final class ChooseBuildSides {
+public final class ChooseBuildSides implements OptimizerRule {
     private final PlanningState state;
 
     public ChooseBuildSides(PlanningState state) {
         this.state = state;
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         PlanNode node = PlanTraversal.rewriteInputs(root, this::rewritePlan);
         // The decision reads the original inputs, whose estimates are cached.

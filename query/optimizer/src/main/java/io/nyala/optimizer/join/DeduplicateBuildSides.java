@@ -2,8 +2,9 @@ package io.nyala.optimizer.join;
 
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode;
@@ -12,14 +13,19 @@ import io.nyala.plan.PlanTraversal;
 import java.util.List;
 
 /** Removes repeated rows from the build side of a semi, anti or mark join where they are, before they are exchanged. */
-public final class DeduplicateBuildSides {
+public final class DeduplicateBuildSides implements OptimizerRule {
     private static final double MAX_DISTINCT_SHARE = 0.25;
     /** Below this, the additional stage costs more than the repeated rows. */
     private static final double MIN_ROW_COUNT = 100_000;
 
-    private DeduplicateBuildSides() {}
+    private final PlanningState state;
 
-    public static PlanNode rewritePlan(PlanNode root, PlanningState state) {
+    public DeduplicateBuildSides(PlanningState state) {
+        this.state = state;
+    }
+
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(root, node -> {
             if (!(node instanceof Join join) || join.kind().emitsRightColumns()) {
                 return node;

@@ -9,6 +9,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.ColumnAllocator;
@@ -26,10 +27,15 @@ import java.util.Map;
 import java.util.Set;
 
 /** Turns the equalities between the two inputs of each join into hash keys, and computes their operands below it. */
-public final class ExtractJoinKeys {
-    private ExtractJoinKeys() {}
+public final class ExtractJoinKeys implements OptimizerRule {
+    private final ColumnAllocator allocator;
 
-    public static PlanNode rewritePlan(PlanNode root, ColumnAllocator allocator) {
+    public ExtractJoinKeys(ColumnAllocator allocator) {
+        this.allocator = allocator;
+    }
+
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(
                 root, node -> node instanceof Join join ? extractKeys(join, allocator) : node);
     }

@@ -2,14 +2,15 @@ package io.nyala.optimizer.join;
 
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
-import io.nyala.optimizer.estimate.Replication;
 import io.nyala.optimizer.rule.PredicateTransfer;
 import io.nyala.optimizer.rule.PruneColumns;
+import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.state.Replication;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -36,7 +37,7 @@ import java.util.List;
  * where the probe rows would first be shuffled or aggregated, this rule adds a semi join with the broadcast keys below
  * that point. The semi join's own runtime filter then reaches the scan. The build side is computed once and shared.
  */
-public final class ReduceProbeSides {
+public final class ReduceProbeSides implements OptimizerRule {
     private static final double MAX_SELECTIVITY = 0.5;
 
     private final PlanningState state;
@@ -51,17 +52,14 @@ public final class ReduceProbeSides {
         this.allocator = state.context().columnAllocator();
     }
 
-    /** Build sides must already be chosen. No later rule may rebuild the nodes, or their estimates would shrink twice. */
+    /** Build sides must already be chosen. Each reduced join keeps its estimate, which would otherwise shrink twice. */
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(root, node -> node instanceof Join join ? reduceJoin(join) : node);
     }
 
     private PlanNode reduceJoin(Join join) {
-        boolean dropsUnmatchedRows = switch (join.kind()) {
-            case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI, RIGHT_MARK -> true;
-            case LEFT, FULL, ANTI, SINGLE, MARK -> false;
-        };
-        if (!dropsUnmatchedRows
+        if (join.kind().keepsUnmatchedLeftRows()
                 || PlanProperties.readsWorkTable(join)
                 || !costModel.canMaterialize(estimator.estimateNode(join.right()))) {
             return join;
@@ -170,7 +168,7 @@ public final class ReduceProbeSides {
         private PlanNode readKeys(Column buildKey, Column key) {
             if (isRecomputed) {
                 ColumnRenamer renamer = ColumnRenamer.createForCopy(build, allocator);
-                return PruneColumns.rewritePlan(
+                return PruneColumns.pruneTree(
                         new Project(renamer.renamePlan(build), List.of(key), List.of(renamer.renameColumn(buildKey))));
             }
             if (sharedId < 0) {

@@ -3,6 +3,7 @@ package io.nyala.optimizer.join;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
@@ -11,7 +12,7 @@ import io.nyala.plan.PlanTraversal;
 import java.util.List;
 
 /** Replaces each tree of inner, left, semi and anti joins by the cheapest equivalent one. */
-public final class ReorderJoins {
+public final class ReorderJoins implements OptimizerRule {
     private final CardinalityEstimator estimator;
     private final CostModel costModel;
 
@@ -20,6 +21,7 @@ public final class ReorderJoins {
         this.costModel = costModel;
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         if (!(root instanceof Join) || !JoinTreeFlattener.isJoinTree(root)) {
             return PlanTraversal.rewriteInputs(root, this::rewritePlan);

@@ -7,6 +7,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.ColumnAllocator;
@@ -41,7 +42,7 @@ import java.util.function.Function;
  * rule replaces each such column by the parts of a ScaledValue, and joins them again where a row needs its exact form.
  * Column pruning then removes the scales that nothing observes. See journal/numeric-scale.md.
  */
-public final class SplitNumericScales {
+public final class SplitNumericScales implements OptimizerRule {
     private final ColumnAllocator allocator;
     /** The parts that replace each column above the nodes that are rewritten so far. */
     private final Map<Column, ScaledValue> partsByColumn = new HashMap<>();
@@ -50,15 +51,15 @@ public final class SplitNumericScales {
 
     private record Rows(List<Column> outputs, List<List<Expression>> rows) {}
 
-    private SplitNumericScales(ColumnAllocator allocator) {
+    public SplitNumericScales(ColumnAllocator allocator) {
         this.allocator = allocator;
     }
 
-    /** Rewrites the analyzer's plan. The result has the outputs of root. */
-    public static PlanNode rewritePlan(Project root, ColumnAllocator allocator) {
-        SplitNumericScales rule = new SplitNumericScales(allocator);
+    /** @param root a Project over the analyzer's plan */
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return ExpressionRewrites.rewriteExpressions(
-                PlanTraversal.rewriteInputs(root, rule::rewriteTree), rule::rewriteExpression);
+                PlanTraversal.rewriteInputs(root, this::rewriteTree), this::rewriteExpression);
     }
 
     private PlanNode rewriteTree(PlanNode node) {

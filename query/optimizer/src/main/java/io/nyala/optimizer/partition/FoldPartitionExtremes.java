@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
@@ -21,10 +22,15 @@ import java.util.Map;
  * Answers min and max of partition key columns from the manifests. A filter such as day = (SELECT max(day) FROM t) then
  * compares with a constant, and so prunes partitions.
  */
-public final class FoldPartitionExtremes {
-    private FoldPartitionExtremes() {}
+public final class FoldPartitionExtremes implements OptimizerRule {
+    private final PartitionPruner pruner;
 
-    public static PlanNode rewritePlan(PlanNode root, PartitionPruner pruner) {
+    public FoldPartitionExtremes(PartitionPruner pruner) {
+        this.pruner = pruner;
+    }
+
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(
                 root,
                 node -> node instanceof Aggregate aggregate

@@ -10,9 +10,11 @@ import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.estimate.PlanCost;
+import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.AggregateCalls;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.AggregateCall;
@@ -37,7 +39,7 @@ import java.util.Set;
  * Aggregation and Lazy Aggregation"). The lower aggregate groups by every column of that input that is used above it,
  * so the joins repeat or drop whole groups, and the original aggregate combines their results.
  */
-public final class AggregateEagerly {
+public final class AggregateEagerly implements OptimizerRule {
     /** The costs ignore runtime filters, which favor the original plan, so a rewrite must save more than noise. */
     private static final double MAX_COST_RATIO = 0.75;
 
@@ -48,12 +50,13 @@ public final class AggregateEagerly {
     private final CardinalityEstimator estimator;
     private final PlanCost planCost;
 
-    public AggregateEagerly(PlanningContext context, CardinalityEstimator estimator, PlanCost planCost) {
-        this.context = context;
-        this.estimator = estimator;
-        this.planCost = planCost;
+    public AggregateEagerly(PlanningState state) {
+        this.context = state.context();
+        this.estimator = state.estimator();
+        this.planCost = state.planCost();
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(
                 root,

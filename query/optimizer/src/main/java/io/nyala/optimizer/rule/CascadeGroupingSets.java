@@ -3,9 +3,10 @@ package io.nyala.optimizer.rule;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -26,7 +27,7 @@ import java.util.function.ToDoubleFunction;
  * Computes each grouping set from the smallest finer one, if the finest groups are many. Repeating them once per set, as
  * Expand does, would multiply the work. Each level is shared between the result and the next level.
  */
-public final class CascadeGroupingSets {
+public final class CascadeGroupingSets implements OptimizerRule {
     /** Fewer groups are combined by the partial step below the Expand, with no further fragments. */
     private static final double MIN_GROUP_COUNT = 30_000;
 
@@ -43,6 +44,7 @@ public final class CascadeGroupingSets {
         this.context = state.context();
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(root, node -> {
             GroupingSets sets = node instanceof Aggregate aggregate ? GroupingSets.findSets(aggregate) : null;

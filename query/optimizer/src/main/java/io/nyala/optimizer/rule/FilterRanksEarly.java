@@ -4,8 +4,9 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode;
@@ -18,25 +19,30 @@ import io.nyala.plan.WindowCall;
 import java.util.Set;
 
 /** Puts a RankFilter below a window of which only the first rows per partition are kept, so that few rows are sorted. */
-public final class FilterRanksEarly {
+public final class FilterRanksEarly implements OptimizerRule {
     private static final long MAX_RANK = 10_000;
     private static final double MAX_SELECTIVITY = 0.5;
     /** The results of these for a row depend only on the rows before it. */
     private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
 
-    private FilterRanksEarly() {}
+    private final PlanningState state;
 
-    public static PlanNode rewritePlan(PlanNode root, PlanningState state) {
+    public FilterRanksEarly(PlanningState state) {
+        this.state = state;
+    }
+
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(
                 root,
                 node -> node instanceof Filter filter
-                        ? PlanTraversal.replaceInput(filter, rewriteWindow(filter.input(), filter.condition(), state))
+                        ? PlanTraversal.replaceInput(filter, rewriteWindow(filter.input(), filter.condition()))
                         : node);
     }
 
-    private static PlanNode rewriteWindow(PlanNode node, Expression condition, PlanningState state) {
+    private PlanNode rewriteWindow(PlanNode node, Expression condition) {
         if (node instanceof Project project) {
-            return PlanTraversal.replaceInput(project, rewriteWindow(project.input(), condition, state));
+            return PlanTraversal.replaceInput(project, rewriteWindow(project.input(), condition));
         }
         if (!(node instanceof Window window)
                 || window.orderBy().isEmpty()

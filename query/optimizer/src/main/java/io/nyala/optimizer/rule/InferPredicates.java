@@ -7,6 +7,7 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.ExpressionRewrites;
@@ -28,13 +29,14 @@ import java.util.Set;
  * OR over several tables restricts each of them. The original conditions stay, so an implied filter that does not reach
  * a scan is dropped.
  */
-public final class InferPredicates {
+public final class InferPredicates implements OptimizerRule {
     private final ExpressionSimplifier simplifier;
 
     public InferPredicates(EvaluationContext context) {
         simplifier = new ExpressionSimplifier(context);
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return rewriteNode(root, List.of());
     }

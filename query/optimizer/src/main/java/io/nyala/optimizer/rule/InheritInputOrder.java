@@ -1,5 +1,6 @@
 package io.nyala.optimizer.rule;
 
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.RowOrder;
@@ -15,12 +16,11 @@ import java.util.Set;
  * Makes explicit the row order that string_agg, array_agg and windows without ORDER BY take from a sorted subquery in
  * PostgreSQL. Parallel operators would otherwise lose it.
  */
-public final class InheritInputOrder {
+public final class InheritInputOrder implements OptimizerRule {
     private static final Set<String> POSITIONAL_WINDOW_FUNCTIONS = Set.of("row_number", "lag", "lead", "ntile");
 
-    private InheritInputOrder() {}
-
-    public static PlanNode rewritePlan(PlanNode root) {
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(root, node -> switch (node) {
             case Aggregate aggregate
             when aggregate.calls().stream().anyMatch(InheritInputOrder::needsOrder) -> orderAggregate(aggregate);

@@ -4,6 +4,7 @@ import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode;
@@ -13,10 +14,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Combines adjacent projections, unless an expression would be evaluated more or less often. */
-public final class MergeProjections {
-    private MergeProjections() {}
+public final class MergeProjections implements OptimizerRule {
 
-    public static PlanNode rewritePlan(PlanNode root) {
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(
                 root, node -> node instanceof Project project ? mergeProject(project) : node);
     }

@@ -5,6 +5,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
@@ -24,13 +25,14 @@ import java.util.Map;
  * Moves a projection of the rows of grouping sets below their Expand. It is then evaluated once per input row, and the
  * aggregate reads the Expand directly, as the other rules for grouping sets require.
  */
-public final class ProjectBelowExpand {
+public final class ProjectBelowExpand implements OptimizerRule {
     private final ColumnAllocator allocator;
 
     public ProjectBelowExpand(ColumnAllocator allocator) {
         this.allocator = allocator;
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(root, node -> switch (node) {
             case Project project -> moveProject(project);

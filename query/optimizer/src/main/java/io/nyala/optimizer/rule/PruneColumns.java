@@ -4,6 +4,7 @@ import static io.nyala.optimizer.tree.Plans.filterList;
 
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -33,16 +34,21 @@ import java.util.List;
 import java.util.Set;
 
 /** Removes the columns, calls and outer joins that nothing above them uses. Every node ends up emitting only used columns. */
-public final class PruneColumns {
-    private PruneColumns() {}
+public final class PruneColumns implements OptimizerRule {
+
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
+        return pruneTree(root);
+    }
 
     /** The order of the outputs of root is kept if root is a Project. */
-    public static PlanNode rewritePlan(PlanNode root) {
+    public static PlanNode pruneTree(PlanNode root) {
         return pruneNode(root, Plans.getOutputSet(root));
     }
 
     /** Prunes root, and each shared plan to the columns that any of its scans reads. */
-    public static PlanNode rewritePlans(PlanNode root, SharedPlans sharedPlans) {
+    @Override
+    public PlanNode rewriteStatement(PlanNode root, SharedPlans sharedPlans) {
         PlanNode prunedRoot = rewritePlan(root);
         List<SharedScan> scans = PlanTraversal.findNodes(prunedRoot, SharedScan.class);
         for (int sharedId : sharedPlans.listReadIds(prunedRoot).reversed()) {
@@ -55,16 +61,6 @@ public final class PruneColumns {
             }
         }
         return prunedRoot;
-    }
-
-    /** Puts a Project on each input of a RecursiveUnion, which reads by position, so that rules may reorder columns. */
-    public static PlanNode fixRecursionColumns(PlanNode root) {
-        return PlanTraversal.rewriteBottomUp(
-                root,
-                node -> node instanceof RecursiveUnion
-                        ? PlanTraversal.rewriteInputs(
-                                node, input -> Plans.selectColumns(input, input.getOutputColumns()))
-                        : node);
     }
 
     /** Returns a plan that emits exactly those outputs of node that are in required. */
@@ -110,7 +106,7 @@ public final class PruneColumns {
                 yield PlanTraversal.replaceInputs(join, List.of(pruneNode(join.left(), used), right));
             }
             case UnionAll union -> pruneUnion(union, required);
-            case RecursiveUnion union -> PlanTraversal.rewriteInputs(union, PruneColumns::rewritePlan);
+            case RecursiveUnion union -> PlanTraversal.rewriteInputs(union, PruneColumns::pruneTree);
             case WorkTableScan _, RemoteSource _ -> node;
         };
     }

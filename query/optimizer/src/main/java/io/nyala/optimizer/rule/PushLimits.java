@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
@@ -21,15 +22,14 @@ import java.util.List;
 import java.util.Map;
 
 /** Turns a limit over a sort into a TopN, and bounds the inputs of unions and outer joins below a limit. */
-public final class PushLimits {
+public final class PushLimits implements OptimizerRule {
     /** Above this, the heap of a TopN is slower than a full sort. */
     private static final long MAX_TOP_ROW_COUNT = 1_000_000;
 
-    private PushLimits() {}
-
-    public static PlanNode rewritePlan(PlanNode root) {
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         PlanNode node = root instanceof Limit limit ? pushLimit(limit) : root;
-        return PlanTraversal.rewriteInputs(node, PushLimits::rewritePlan);
+        return PlanTraversal.rewriteInputs(node, this::rewritePlan);
     }
 
     private static PlanNode pushLimit(Limit limit) {

@@ -11,6 +11,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
@@ -37,13 +38,14 @@ import java.util.Set;
  * join. Volatile and correlated conjuncts stay where they are. Conjuncts from lower nodes come first in a merged
  * condition, so that they still guard the later ones.
  */
-public final class PushPredicates {
+public final class PushPredicates implements OptimizerRule {
     private final ExpressionSimplifier simplifier;
 
     public PushPredicates(EvaluationContext context) {
         simplifier = new ExpressionSimplifier(context);
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return pushConjuncts(root, List.of());
     }

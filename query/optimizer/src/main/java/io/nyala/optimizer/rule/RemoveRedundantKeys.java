@@ -2,6 +2,7 @@ package io.nyala.optimizer.rule;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -11,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 
 /** Removes each grouping key that the conditions below the aggregate equate with a constant or with another key. */
-public final class RemoveRedundantKeys {
-    private RemoveRedundantKeys() {}
+public final class RemoveRedundantKeys implements OptimizerRule {
 
-    public static PlanNode rewritePlan(PlanNode root) {
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(
                 root,
                 node -> node instanceof Aggregate aggregate && aggregate.keys().size() > 1

@@ -7,6 +7,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKind;
@@ -29,13 +30,14 @@ import java.util.List;
 import java.util.Map;
 
 /** Propagates empty inputs, flattens unions, and removes operators that cannot change their input. */
-public final class RemoveRedundantOperators {
+public final class RemoveRedundantOperators implements OptimizerRule {
     private final PartitionPruner pruner;
 
     public RemoveRedundantOperators(PartitionPruner pruner) {
         this.pruner = pruner;
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(root, this::rewriteNode);
     }

@@ -1,5 +1,6 @@
 package io.nyala.optimizer.rule;
 
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Limit;
@@ -11,10 +12,10 @@ import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanTraversal;
 
 /** Removes a Sort whose order no operator above it keeps or uses. */
-public final class RemoveUnusedSorts {
-    private RemoveUnusedSorts() {}
+public final class RemoveUnusedSorts implements OptimizerRule {
 
-    public static PlanNode rewritePlan(PlanNode root) {
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         return rewriteNode(root, true);
     }
 

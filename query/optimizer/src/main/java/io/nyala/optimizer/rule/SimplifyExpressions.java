@@ -1,6 +1,7 @@
 package io.nyala.optimizer.rule;
 
 import io.nyala.function.EvaluationContext;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Filter;
@@ -9,10 +10,15 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 
 /** Applies ExpressionSimplifier to every node. */
-public final class SimplifyExpressions {
-    private SimplifyExpressions() {}
+public final class SimplifyExpressions implements OptimizerRule {
+    private final EvaluationContext context;
 
-    public static PlanNode rewritePlan(PlanNode root, EvaluationContext context) {
+    public SimplifyExpressions(EvaluationContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         ExpressionSimplifier simplifier = new ExpressionSimplifier(context);
         return PlanTraversal.rewriteBottomUp(root, node -> switch (node) {
             case Filter _, Join _, TableScan _ ->

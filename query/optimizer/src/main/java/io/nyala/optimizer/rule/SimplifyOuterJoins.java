@@ -8,6 +8,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.JoinKind;
@@ -27,13 +28,14 @@ import java.util.Map;
 import java.util.Set;
 
 /** Turns an outer join into an inner one when the operators above it discard its NULL-extended rows. */
-public final class SimplifyOuterJoins {
+public final class SimplifyOuterJoins implements OptimizerRule {
     private final EvaluationContext context;
 
     public SimplifyOuterJoins(EvaluationContext context) {
         this.context = context;
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return rewriteNode(root, Set.of());
     }

@@ -5,10 +5,11 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.estimate.PlanCost;
+import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.AggregateCalls;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.AggregateCall;
@@ -35,7 +36,7 @@ import java.util.Set;
  * Computes DISTINCT aggregates in two levels: the lower one groups by the keys and the arguments, and the upper one
  * aggregates those groups. Both levels then have partial steps and run on all nodes.
  */
-public final class SplitDistinctAggregates {
+public final class SplitDistinctAggregates implements OptimizerRule {
     private static final Set<String> DUPLICATE_INSENSITIVE_NAMES = Set.of("min", "max", "bool_and", "bool_or", "every");
 
     private final PlanningContext context;
@@ -49,6 +50,7 @@ public final class SplitDistinctAggregates {
     }
 
     /** Joins must already be ordered. */
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(
                 root, node -> node instanceof Aggregate aggregate ? splitAggregate(aggregate) : node);
@@ -139,12 +141,12 @@ public final class SplitDistinctAggregates {
             branches.add(new Aggregate(aggregate.input(), aggregate.keys(), plainCalls, aggregate.step()));
         }
         Map<Column, Expression> results = Plans.createPassThrough(aggregate.getOutputColumns());
-        PlanNode joined = PruneColumns.rewritePlan(branches.getFirst());
+        PlanNode joined = PruneColumns.pruneTree(branches.getFirst());
         for (PlanNode branch : branches.subList(1, branches.size())) {
             ColumnRenamer renamer = ColumnRenamer.createForCopy(branch, allocator);
             List<JoinKey> keys = Plans.mapList(
                     aggregate.keys(), key -> new JoinKey(key, renamer.renameColumn(key), NullMatching.EQUAL));
-            PlanNode copy = PruneColumns.rewritePlan(renamer.renamePlan(branch));
+            PlanNode copy = PruneColumns.pruneTree(renamer.renamePlan(branch));
             joined = new Join(JoinKind.INNER, joined, copy, keys, Literal.TRUE, null);
             for (Column output : branch.getOutputColumns()) {
                 if (!aggregate.keys().contains(output)) {

@@ -2,10 +2,14 @@ package io.nyala.optimizer.share;
 
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
+import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.rule.PushPredicates;
+import io.nyala.optimizer.rule.SimplifyExpressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -17,17 +21,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /**
  * Restricts each shared plan to the rows that some reader keeps, so that sharing a CTE does not cost its partition
  * pruning. The readers keep their own filters.
  */
-public final class FilterSharedPlans {
-    private FilterSharedPlans() {}
+public final class FilterSharedPlans implements OptimizerRule {
+    private final SharedPlans sharedPlans;
+    private final EvaluationContext context;
 
-    /** @param pushdown moves the added conditions toward the scans */
-    public static void rewritePlans(PlanNode root, SharedPlans sharedPlans, UnaryOperator<PlanNode> pushdown) {
+    public FilterSharedPlans(SharedPlans sharedPlans, EvaluationContext context) {
+        this.sharedPlans = sharedPlans;
+        this.context = context;
+    }
+
+    @Override
+    public PlanNode rewriteStatement(PlanNode root, SharedPlans plans) {
+        return rewritePlan(root);
+    }
+
+    /** Replaces the shared plans that root, which must be the root of the statement, reads. */
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
         Map<Integer, List<Expression>> conditionsById = new HashMap<>();
         collectConditions(root, Literal.TRUE, sharedPlans, conditionsById);
         for (int sharedId : sharedPlans.listReadIds(root).reversed()) {
@@ -40,10 +55,15 @@ public final class FilterSharedPlans {
                 conjuncts.addAll(splitConjuncts(Predicates.weakenCondition(anyCondition, Set.of(column))));
             }
             if (!conjuncts.isEmpty()) {
-                sharedPlans.replacePlan(sharedId, pushdown.apply(Plans.addFilter(plan, conjuncts)));
+                sharedPlans.replacePlan(
+                        sharedId,
+                        new PushPredicates(context)
+                                .rewritePlan(new SimplifyExpressions(context)
+                                        .rewritePlan(Plans.addFilter(plan, conjuncts))));
             }
             collectConditions(sharedPlans.getPlan(sharedId), Literal.TRUE, sharedPlans, conditionsById);
         }
+        return root;
     }
 
     /** @param condition the filter directly above node */

@@ -3,6 +3,7 @@ package io.nyala.optimizer.share;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -16,7 +17,7 @@ import java.util.IdentityHashMap;
  * Turns the analyzer's plan into a tree. The analyzer puts one node object, under a Project, at each reference of a CTE.
  * One that could give other rows when it runs again is shared. Any other is copied, so that filters can specialize it.
  */
-public final class SeparateRepeatedPlans {
+public final class SeparateRepeatedPlans implements OptimizerRule {
     /** Nested CTEs that each use the previous one twice would otherwise expand exponentially. */
     private static final int MAX_COPIED_NODE_COUNT = 500;
 
@@ -30,6 +31,7 @@ public final class SeparateRepeatedPlans {
         this.allocator = allocator;
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return countReferences(root) ? rewriteNode(root) : root;
     }

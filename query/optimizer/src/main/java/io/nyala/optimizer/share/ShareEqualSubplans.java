@@ -2,6 +2,7 @@ package io.nyala.optimizer.share;
 
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -22,11 +23,10 @@ import java.util.Set;
  * Computes equal subplans once, whether they come from a CTE, a view or repeated text. It runs after predicate pushdown,
  * so references with different filters stay separate, and before column pruning, so different column sets do not.
  */
-public final class ShareEqualSubplans {
+public final class ShareEqualSubplans implements OptimizerRule {
     private static final int MAX_SHARED_COUNT = 32;
 
     private final SharedPlans sharedPlans;
-    private final Set<Integer> addedIds = new HashSet<>();
 
     /** @param shape a hash of the operators and tables below node */
     private record Candidate(PlanNode node, int shape, int nodeCount) {}
@@ -41,20 +41,22 @@ public final class ShareEqualSubplans {
                 root, node -> node instanceof TableScan scan && !tableIds.add(scan.tableId()));
     }
 
-    /** Whether this rule added the plan, which may then be inlined again. */
-    public boolean isOptional(int sharedId) {
-        return addedIds.contains(sharedId);
+    @Override
+    public PlanNode rewriteStatement(PlanNode root, SharedPlans plans) {
+        return rewritePlan(root);
     }
 
+    /** Also replaces the copies in the shared plans that original reads. */
+    @Override
     public PlanNode rewritePlan(PlanNode original) {
         PlanNode root = original;
-        while (addedIds.size() < MAX_SHARED_COUNT) {
+        for (int count = 0; count < MAX_SHARED_COUNT; count++) {
             List<PlanNode> copies = findLargestCopies(root);
             if (copies.isEmpty()) {
                 break;
             }
             int sharedId = sharedPlans.addPlan(copies.getFirst());
-            addedIds.add(sharedId);
+            sharedPlans.markOptional(sharedId);
             root = sharedPlans.rewritePlans(root, plan -> replaceCopies(plan, copies, sharedId));
         }
         return root;

@@ -22,6 +22,7 @@ import io.nyala.optimizer.rule.PushPredicates;
 import io.nyala.optimizer.rule.SimplifyOuterJoins;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
@@ -55,7 +56,7 @@ import java.util.function.UnaryOperator;
  * Replaces every DependentJoin by ordinary joins. A subquery whose correlated conditions can move to its top becomes a
  * join on those conditions; any other goes to DomainPushdown. Inner subqueries come first, unless they are deferred.
  */
-public final class DecorrelateSubqueries {
+public final class DecorrelateSubqueries implements OptimizerRule {
     private final PlanningContext context;
     private final ColumnAllocator allocator;
     private final SharedPlans sharedPlans;
@@ -66,6 +67,7 @@ public final class DecorrelateSubqueries {
         this.allocator = context.columnAllocator();
     }
 
+    @Override
     public PlanNode rewritePlan(PlanNode root) {
         return PlanTraversal.rewriteBottomUp(
                 root, node -> node instanceof DependentJoin join && !isDeferred(join) ? decorrelateJoin(join) : node);

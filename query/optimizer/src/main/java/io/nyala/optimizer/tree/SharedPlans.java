@@ -6,6 +6,7 @@ import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ public final class SharedPlans {
     private final List<List<Column>> columnLists = new ArrayList<>();
     private final Map<Integer, List<Column>> preferredKeysById = new HashMap<>();
 
+    private final Set<Integer> optionalIds = new HashSet<>();
+
     /** Returns the sharedId of plan. */
     public int addPlan(PlanNode plan) {
         plans.add(plan);
@@ -32,6 +35,15 @@ public final class SharedPlans {
     /** Adds plan, and returns a scan with the same outputs. */
     public SharedScan sharePlan(PlanNode plan) {
         return createScan(addPlan(plan), plan.getOutputColumns());
+    }
+
+    /** Records that a copy of the plan gives the same rows, so that its scans may be replaced by copies. */
+    public void markOptional(int sharedId) {
+        optionalIds.add(sharedId);
+    }
+
+    public boolean isOptional(int sharedId) {
+        return optionalIds.contains(sharedId);
     }
 
     public PlanNode getPlan(int sharedId) {

@@ -6,6 +6,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
+import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,17 @@ class SourceLayoutTest {
                             .toArray(String[]::new))
                     .check(classes);
         }
+    }
+
+    @Test
+    void optimizerPackagesHaveNoCycles() {
+        SlicesRuleDefinition.slices()
+                .matching("io.nyala.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(new ClassFileImporter()
+                        .withImportOption(new ImportOption.DoNotIncludeTests())
+                        .importPackages("io.nyala.optimizer", "io.nyala.plan"));
     }
 
     @Test

@@ -1,10 +1,13 @@
-package io.nyala.optimizer;
+package io.nyala.optimizer.state;
 
+import io.nyala.function.EvaluationContext;
+import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.PlanCost;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.ColumnAllocator;
 
 /** The services and caches that the passes of one statement share. */
 public record PlanningState(
@@ -14,12 +17,20 @@ public record PlanningState(
         CardinalityEstimator estimator,
         CostModel costModel,
         PlanCost planCost) {
-    static PlanningState createState(PlanningContext context) {
+    public static PlanningState createState(PlanningContext context) {
         SharedPlans sharedPlans = new SharedPlans();
         PartitionPruner pruner = new PartitionPruner(context);
         CostModel costModel = new CostModel(context);
         CardinalityEstimator estimator = new CardinalityEstimator(pruner, sharedPlans, costModel);
         return new PlanningState(
                 context, sharedPlans, pruner, estimator, costModel, new PlanCost(estimator, costModel, pruner));
+    }
+
+    public ColumnAllocator getAllocator() {
+        return context.columnAllocator();
+    }
+
+    public EvaluationContext getEvaluationContext() {
+        return context.evaluationContext();
     }
 }

@@ -1,9 +1,8 @@
-package io.nyala.optimizer.estimate;
+package io.nyala.optimizer.state;
 
 import io.nyala.function.FunctionRegistry;
 import io.nyala.metadata.TableStatistics;
 import io.nyala.optimizer.OptionalRule;
-import io.nyala.optimizer.PlanningState;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;

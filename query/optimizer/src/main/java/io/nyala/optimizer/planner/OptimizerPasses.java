@@ -1,0 +1,157 @@
+package io.nyala.optimizer.planner;
+
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.join.ChooseBuildSides;
+import io.nyala.optimizer.join.DeduplicateBuildSides;
+import io.nyala.optimizer.join.ReduceProbeSides;
+import io.nyala.optimizer.numeric.SplitNumericScales;
+import io.nyala.optimizer.partition.FoldPartitionExtremes;
+import io.nyala.optimizer.rule.AggregateEagerly;
+import io.nyala.optimizer.rule.CascadeGroupingSets;
+import io.nyala.optimizer.rule.FilterRanksEarly;
+import io.nyala.optimizer.rule.FixRecursionColumns;
+import io.nyala.optimizer.rule.InferPredicates;
+import io.nyala.optimizer.rule.InheritInputOrder;
+import io.nyala.optimizer.rule.MergeProjections;
+import io.nyala.optimizer.rule.ProjectBelowExpand;
+import io.nyala.optimizer.rule.PruneColumns;
+import io.nyala.optimizer.rule.PushLimits;
+import io.nyala.optimizer.rule.PushPredicates;
+import io.nyala.optimizer.rule.RemoveRedundantKeys;
+import io.nyala.optimizer.rule.RemoveRedundantOperators;
+import io.nyala.optimizer.rule.RemoveUnusedSorts;
+import io.nyala.optimizer.rule.SimplifyExpressions;
+import io.nyala.optimizer.rule.SimplifyOuterJoins;
+import io.nyala.optimizer.rule.SplitDistinctAggregates;
+import io.nyala.optimizer.share.FilterSharedPlans;
+import io.nyala.optimizer.share.SeparateRepeatedPlans;
+import io.nyala.optimizer.share.ShareEqualSubplans;
+import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.subquery.DecorrelateSubqueries;
+import io.nyala.optimizer.tree.OptimizerRule;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The order of the rules. docs/planning.md describes each of them. */
+final class OptimizerPasses {
+    /** @param ruleSwitch null for a rule that cannot be disabled */
+    record Pass(@Nullable OptionalRule ruleSwitch, Function<PlanningState, OptimizerRule> ruleFactory) {}
+
+    /** What a plan must contain for a phase to run. Skipping phases keeps the planning of simple queries short. */
+    enum Trigger {
+        ALWAYS,
+        /** Two scans of one table in the analyzer's plan, if subplans may be shared. */
+        REPEATED_TABLE,
+        NO_REPEATED_TABLE,
+        SUBQUERY,
+        EXPAND,
+        JOIN_OR_BARRIER,
+        JOIN_OR_EXPAND
+    }
+
+    /** The trigger is tested once, before the first pass. */
+    record Phase(Trigger trigger, List<Pass> passes) {}
+
+    private static final Pass PRUNE_COLUMNS = runAlways(_ -> new PruneColumns());
+    private static final Pass SIMPLIFY_EXPRESSIONS = runIfEnabled(
+            OptionalRule.SIMPLIFY_EXPRESSIONS, state -> new SimplifyExpressions(state.getEvaluationContext()));
+    private static final Pass PUSH_PREDICATES =
+            runIfEnabled(OptionalRule.PUSH_PREDICATES, state -> new PushPredicates(state.getEvaluationContext()));
+    private static final Pass INFER_PREDICATES =
+            runIfEnabled(OptionalRule.INFER_PREDICATES, state -> new InferPredicates(state.getEvaluationContext()));
+    private static final Pass SEPARATE_REPEATED_PLANS =
+            runAlways(state -> new SeparateRepeatedPlans(state.sharedPlans(), state.getAllocator()));
+    private static final Pass MERGE_PROJECTIONS = runAlways(_ -> new MergeProjections());
+
+    /** Turns the analyzer's graph into trees. The other passes need trees. */
+    static final List<Phase> PREPARATION = List.of(createPhase(
+            Trigger.ALWAYS,
+            runIfEnabled(OptionalRule.SPLIT_NUMERIC_SCALES, state -> new SplitNumericScales(state.getAllocator())),
+            SEPARATE_REPEATED_PLANS,
+            runAlways(_ -> new FixRecursionColumns()),
+            runAlways(_ -> new InheritInputOrder())));
+
+    /** The rules that need no estimates. */
+    static final List<Phase> NORMALIZATION = List.of(
+            // Copies of a subplan must keep equal columns until they are shared.
+            createPhase(Trigger.NO_REPEATED_TABLE, PRUNE_COLUMNS),
+            createPhase(
+                    Trigger.EXPAND,
+                    runIfEnabled(
+                            OptionalRule.AGGREGATE_BEFORE_EXPAND,
+                            state -> new ProjectBelowExpand(state.getAllocator()))),
+            // Decorrelation may copy an outer query, and must not copy it as a cross product.
+            createPhase(
+                    Trigger.ALWAYS,
+                    SIMPLIFY_EXPRESSIONS,
+                    PUSH_PREDICATES,
+                    runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldPartitionExtremes(state.pruner()))),
+            createPhase(
+                    Trigger.SUBQUERY,
+                    runAlways(state -> new DecorrelateSubqueries(state.context(), state.sharedPlans())),
+                    SIMPLIFY_EXPRESSIONS,
+                    PUSH_PREDICATES),
+            createPhase(
+                    Trigger.JOIN_OR_BARRIER,
+                    runIfEnabled(
+                            OptionalRule.PUSH_PREDICATES,
+                            state -> new SimplifyOuterJoins(state.getEvaluationContext())),
+                    PUSH_PREDICATES,
+                    runIfEnabled(
+                            OptionalRule.PUSH_PREDICATES,
+                            state -> new FilterSharedPlans(state.sharedPlans(), state.getEvaluationContext())),
+                    INFER_PREDICATES),
+            createPhase(
+                    Trigger.ALWAYS,
+                    runAlways(_ -> new RemoveUnusedSorts()),
+                    runIfEnabled(
+                            OptionalRule.REMOVE_REDUNDANT_OPERATORS,
+                            state -> new RemoveRedundantOperators(state.pruner())),
+                    runIfEnabled(OptionalRule.REMOVE_REDUNDANT_KEYS, _ -> new RemoveRedundantKeys())));
+
+    /** The rules that choose by estimates. */
+    static final List<Phase> OPTIMIZATION = List.of(
+            createPhase(Trigger.REPEATED_TABLE, runAlways(state -> new ShareEqualSubplans(state.sharedPlans()))),
+            createPhase(Trigger.JOIN_OR_EXPAND, PRUNE_COLUMNS, runAlways(PlanJoins::new)),
+            createPhase(
+                    Trigger.ALWAYS, runIfEnabled(OptionalRule.SPLIT_DISTINCT_AGGREGATES, SplitDistinctAggregates::new)),
+            createPhase(
+                    Trigger.JOIN_OR_EXPAND,
+                    runIfEnabled(OptionalRule.CASCADE_GROUPING_SETS, CascadeGroupingSets::new),
+                    runIfEnabled(OptionalRule.AGGREGATE_EAGERLY, AggregateEagerly::new),
+                    runIfEnabled(OptionalRule.CHOOSE_BUILD_SIDES, ChooseBuildSides::new),
+                    runIfEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES, DeduplicateBuildSides::new)),
+            createPhase(
+                    Trigger.ALWAYS,
+                    runIfEnabled(OptionalRule.PUSH_LIMITS, _ -> new PushLimits()),
+                    PRUNE_COLUMNS,
+                    MERGE_PROJECTIONS,
+                    runIfEnabled(OptionalRule.FILTER_RANKS_EARLY, FilterRanksEarly::new),
+                    // Last, because it assigns estimates to node objects, and a rebuilt node would lose its estimate.
+                    runIfEnabled(OptionalRule.REDUCE_PROBE_SIDES, ReduceProbeSides::new)));
+
+    /** Rules that read neither statistics nor file lists, for an EXPLAIN that must reveal nothing about the data. */
+    static final List<Phase> DATA_INDEPENDENT = List.of(createPhase(
+            Trigger.ALWAYS,
+            SEPARATE_REPEATED_PLANS,
+            SIMPLIFY_EXPRESSIONS,
+            PUSH_PREDICATES,
+            INFER_PREDICATES,
+            PRUNE_COLUMNS,
+            MERGE_PROJECTIONS));
+
+    private OptimizerPasses() {}
+
+    private static Phase createPhase(Trigger trigger, Pass... passes) {
+        return new Phase(trigger, List.of(passes));
+    }
+
+    private static Pass runAlways(Function<PlanningState, OptimizerRule> ruleFactory) {
+        return new Pass(null, ruleFactory);
+    }
+
+    private static Pass runIfEnabled(OptionalRule ruleSwitch, Function<PlanningState, OptimizerRule> ruleFactory) {
+        return new Pass(ruleSwitch, ruleFactory);
+    }
+}

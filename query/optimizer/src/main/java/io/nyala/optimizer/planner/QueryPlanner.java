@@ -1,0 +1,120 @@
+package io.nyala.optimizer.planner;
+
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.fragment.Fragmenter;
+import io.nyala.optimizer.planner.OptimizerPasses.Pass;
+import io.nyala.optimizer.planner.OptimizerPasses.Phase;
+import io.nyala.optimizer.planner.OptimizerPasses.Trigger;
+import io.nyala.optimizer.share.ShareEqualSubplans;
+import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.tree.OptimizerRule;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
+import io.nyala.plan.PlanNode.SharedScan;
+import io.nyala.plan.PlanPrinter;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Runs OptimizerPasses on the analyzer's plan, and splits the result into fragments. With -ea, it validates each step. */
+public final class QueryPlanner {
+    private final PlanningContext context;
+    private final PlanningState state;
+    private PlanNode plan;
+    private boolean hasRepeatedTable;
+
+    private QueryPlanner(PlanNode root, PlanningContext context) {
+        this.context = context;
+        this.state = PlanningState.createState(context);
+        this.plan = root;
+    }
+
+    /**
+     * Returns a plan whose root fragment emits one column per entry of resultColumns, in that order.
+     *
+     * @param resultColumns output columns of root; one may occur several times
+     */
+    public static PlannedQuery planQuery(PlanNode root, List<Column> resultColumns, PlanningContext context) {
+        Set<Column> seenColumns = new HashSet<>();
+        List<Column> outputs = Plans.mapList(
+                resultColumns,
+                column -> seenColumns.add(column)
+                        ? column
+                        : context.columnAllocator().allocateColumn(column.name(), column.type()));
+        return new QueryPlanner(new Project(root, outputs, List.copyOf(resultColumns)), context).createPlan();
+    }
+
+    /**
+     * Returns the lines of EXPLAIN for a plan with a SecurityBarrier. The estimates, the file counts and even the shape
+     * of the executed plan depend on rows that the user must not see.
+     */
+    public static List<String> explainWithoutData(PlanNode root, PlanningContext context) {
+        QueryPlanner planner = new QueryPlanner(root, context);
+        planner.runPhases(OptimizerPasses.DATA_INDEPENDENT);
+        List<String> lines = new ArrayList<>(PlanPrinter.formatTree(planner.plan));
+        SharedPlans sharedPlans = planner.state.sharedPlans();
+        for (int sharedId : sharedPlans.listReadIds(planner.plan)) {
+            lines.add("Fragment " + sharedId + ", output: shared");
+            lines.addAll(PlanPrinter.formatTree(sharedPlans.getPlan(sharedId)));
+        }
+        return lines;
+    }
+
+    private PlannedQuery createPlan() {
+        runPhases(OptimizerPasses.PREPARATION);
+        hasRepeatedTable = context.isEnabled(OptionalRule.SHARE_SUBPLANS) && ShareEqualSubplans.scansTableTwice(plan);
+        runPhases(OptimizerPasses.NORMALIZATION);
+        runPhases(OptimizerPasses.OPTIMIZATION);
+        PlannedQuery query = new Fragmenter(state).createFragments(plan);
+        assert PlanValidator.validateFragments(query.plan());
+        return query;
+    }
+
+    private void runPhases(List<Phase> phases) {
+        for (Phase phase : phases) {
+            if (isTriggered(phase.trigger())) {
+                phase.passes().forEach(this::runPass);
+            }
+        }
+    }
+
+    private void runPass(Pass pass) {
+        OptionalRule ruleSwitch = pass.ruleSwitch();
+        if (ruleSwitch == null || context.isEnabled(ruleSwitch)) {
+            context.checkCancellation();
+            OptimizerRule rule = pass.ruleFactory().apply(state);
+            PlanNode original = plan;
+            plan = rule.rewriteStatement(plan, state.sharedPlans());
+            assert PlanValidator.validateRewrite(rule, original, plan, state.sharedPlans());
+        }
+    }
+
+    private boolean isTriggered(Trigger trigger) {
+        return switch (trigger) {
+            case ALWAYS -> true;
+            case REPEATED_TABLE -> hasRepeatedTable;
+            case NO_REPEATED_TABLE -> !hasRepeatedTable;
+            case SUBQUERY -> containsNode(node -> node instanceof DependentJoin);
+            case EXPAND -> containsNode(node -> node instanceof Expand);
+            case JOIN_OR_BARRIER -> containsNode(node -> node instanceof Join || node instanceof SecurityBarrier);
+            case JOIN_OR_EXPAND -> containsNode(node -> node instanceof Join || node instanceof Expand);
+        };
+    }
+
+    /** A shared plan is assumed to contain a match. */
+    private boolean containsNode(Predicate<PlanNode> predicate) {
+        return PlanTraversal.containsNode(plan, node -> predicate.test(node) || node instanceof SharedScan);
+    }
+}
