@@ -1,6 +1,7 @@
 package io.nyala.analyzer;
 
 import static io.nyala.analyzer.ExpressionBinder.bindExpressions;
+import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.SelectCalls.PendingAggregate;
 import io.nyala.analyzer.SelectCalls.PendingGrouping;
@@ -10,10 +11,12 @@ import io.nyala.common.SqlState;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.FunctionKind;
 import io.nyala.function.FunctionRegistry;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.And;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
 import io.nyala.parser.ast.SqlExpression.CallOptions;
 import io.nyala.parser.ast.SqlExpression.FunctionCall;
 import io.nyala.vector.DataType;
@@ -31,18 +34,20 @@ final class AggregateBinder {
 
     private AggregateBinder() {}
 
-    static Expression bindAggregate(Scope scope, FunctionCall syntax, List<Expression> arguments) {
+    static Expression bindAggregate(Scope scope, FunctionCall syntax, List<Expression> boundArguments) {
         CallOptions options = syntax.options();
         List<SortExpression> orderBy = CallBinder.bindSortItems(scope, options.orderBy());
         Expression filter = CallBinder.bindFilter(scope, options);
-        List<Expression> inputs = new ArrayList<>(options.isWithinGroup() ? List.of() : arguments);
+        List<Expression> inputs = new ArrayList<>(options.isWithinGroup() ? List.of() : boundArguments);
         orderBy.forEach(key -> inputs.add(key.value()));
         if (filter != null) {
             inputs.add(filter);
         }
         Scope owner = findOwner(scope, inputs);
+        List<Expression> arguments =
+                options.isWithinGroup() ? bindDirectArguments(scope, owner, boundArguments) : boundArguments;
         if (FunctionRegistry.findKind(syntax.name()).orElseThrow() == FunctionKind.WINDOW) {
-            checkNoNestedCalls(scope, owner, arguments);
+
             return HypotheticalRanks.buildRank(syntax.name(), arguments, orderBy, (condition, distinctKeys) -> {
                 Expression rowFilter = filter == null ? condition : new And(List.of(filter, condition));
                 Call count = FunctionRegistry.resolveAggregate("count", distinctKeys);
@@ -52,14 +57,13 @@ final class AggregateBinder {
                                         count,
                                         scope.state().getParameters().inferTypes(rowFilter),
                                         !distinctKeys.isEmpty(),
-                                        List.of(),
-                                        arguments),
+                                        List.of()),
                                 scope.allocateColumn(syntax.name(), count.type()));
             });
         }
         Call call;
         if (options.isWithinGroup()) {
-            call = resolveOrderedSet(scope, owner, syntax.name(), arguments, orderBy);
+            call = resolveOrderedSet(scope, syntax.name(), arguments, orderBy);
             orderBy = List.of();
         } else {
             call = FunctionRegistry.resolveAggregate(syntax.name(), arguments);
@@ -67,25 +71,41 @@ final class AggregateBinder {
         call = CallBinder.inferParameterTypes(scope, call);
         if (options.isDistinct()) {
             orderBy = matchDistinctOrder(scope, arguments, call, orderBy);
+            call = removeDistinctPadding(call);
         }
         return owner.calls()
                 .addAggregate(
-                        new PendingAggregate(
-                                call,
-                                filter,
-                                options.isDistinct(),
-                                orderBy,
-                                options.isWithinGroup() ? arguments : List.of()),
+                        new PendingAggregate(call, filter, options.isDistinct(), orderBy),
                         scope.allocateColumn(syntax.name(), call.type()));
     }
 
+    /** Replaces each argument that uses a column by one that AggregationPlanner computes per group. */
+    private static List<Expression> bindDirectArguments(Scope scope, Scope owner, List<Expression> arguments) {
+        checkNoNestedCalls(scope, owner, arguments);
+        Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(arguments);
+        for (Scope level = scope; level.calls() != owner.calls(); level = requireNonNull(level.parent())) {
+            if (!Collections.disjoint(level.namespace().getColumns(), columns)
+                    || level.calls().containsAggregate(columns)) {
+                throw new NyalaException(
+                        SqlState.GROUPING_ERROR,
+                        "outer-level aggregate cannot contain a lower-level variable in its direct arguments");
+            }
+        }
+        return arguments.stream()
+                .map(argument -> argument.type().kind() == TypeKind.UNKNOWN
+                                || Expressions.getColumns(argument).isEmpty()
+                        ? argument
+                        : owner.calls().addDirectArgument(argument, scope.allocateColumn("argument", argument.type())))
+                .toList();
+    }
+
     private static Call resolveOrderedSet(
-            Scope scope, Scope owner, String name, List<Expression> directArguments, List<SortExpression> orderBy) {
+            Scope scope, String name, List<Expression> directArguments, List<SortExpression> orderBy) {
         if (orderBy.size() != 1) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED, "WITHIN GROUP with more than one sort key is not supported");
         }
-        checkNoNestedCalls(scope, owner, directArguments);
+
         SortExpression key = orderBy.getFirst();
         // An untyped fraction is one value, not an array of them.
         List<Expression> fractions = directArguments.stream()
@@ -94,6 +114,19 @@ final class AggregateBinder {
                         : argument)
                 .toList();
         return FunctionRegistry.resolveOrderedSetAggregate(name, fractions, key.value(), key.isDescending());
+    }
+
+    /** Values that differ only in their padding count once. They do not affect min and max. */
+    private static Call removeDistinctPadding(Call call) {
+        if (call.name().equals("count")) {
+            return new Call(
+                    call.name(),
+                    call.arguments().stream().map(Padding::removePadding).toList(),
+                    call.type());
+        } else if (!call.name().equals("min") && !call.name().equals("max")) {
+            call.arguments().forEach(argument -> TypeResolver.rejectPadding(argument, "DISTINCT in " + call.name()));
+        }
+        return call;
     }
 
     /** Returns orderBy in terms of the coerced arguments, since DISTINCT keeps only those. */

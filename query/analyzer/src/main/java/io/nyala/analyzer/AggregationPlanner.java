@@ -7,21 +7,28 @@ import io.nyala.analyzer.SelectCalls.PendingGrouping;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.FunctionRegistry;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Case;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.AggregateStep;
-import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +38,11 @@ final class AggregationPlanner {
     private final GroupByClause groupBy;
     private final Set<Column> inputColumns;
     private final Set<Column> rewrittenPlaceholders = new HashSet<>();
-    private final List<Column> keyColumns;
+    /** The value of each key of groupBy in terms of the outputs. */
+    private final List<Expression> keyValues;
+    /** The arguments and filters that use a direct argument of WITHIN GROUP, and so are computed from the group's keys. */
+    private final Map<Column, Expression> groupedInputs = new LinkedHashMap<>();
+
     private final @Nullable Column setIndexColumn;
     private final PlanNode plan;
 
@@ -39,24 +50,43 @@ final class AggregationPlanner {
         this.scope = scope;
         this.groupBy = groupBy;
         this.inputColumns = scope.namespace().getColumns();
+
         ProjectionBuilder projection = new ProjectionBuilder(scope, input);
-        List<Column> keys = projection.addAllShared(groupBy.getKeys());
+        List<Column> keys = groupBy.getKeys().stream().map(projection::addKey).toList();
         List<AggregateCall> calls = new ArrayList<>();
         scope.calls()
                 .getAggregates()
                 .forEach((output, aggregate) -> calls.add(planCall(projection, aggregate, output)));
+        Map<Integer, Column> paddedKeys = new HashMap<>();
+        for (int index = 0; index < keys.size(); index++) {
+            if (Padding.holdsPadding(keys.get(index).type())) {
+                Column output = scope.allocateColumn("key", keys.get(index).type());
+                calls.add(createAnyValue(projection.addShared(groupBy.getKeys().get(index)), null, output));
+                paddedKeys.put(index, output);
+            }
+        }
         if (keys.isEmpty() && calls.isEmpty()) {
             calls.add(createRowCount(null, scope.allocateColumn("count", DataType.BIGINT)));
         }
+
         Aggregate aggregate = new Aggregate(projection.buildPlan(), keys, calls, AggregateStep.SINGLE);
         boolean hasSeveralSets = groupBy.getSets().size() > 1;
         if (hasSeveralSets) {
-            aggregate = GroupingSetPlanner.expandSets(scope, aggregate, groupBy.getSets());
+            aggregate = GroupingSetPlanner.expandSets(scope, aggregate, groupBy.getSets(), groupedInputs);
         }
-        plan = aggregate;
-        keyColumns = aggregate.keys();
-        setIndexColumn = hasSeveralSets ? keyColumns.getLast() : null;
-        scope.calls().getAggregates().values().forEach(this::checkDirectArguments);
+        keyValues = new ArrayList<>(aggregate.keys());
+        setIndexColumn = hasSeveralSets ? aggregate.keys().getLast() : null;
+        plan = new Aggregate(
+                planGroupedInputs(aggregate.input()), aggregate.keys(), aggregate.calls(), AggregateStep.SINGLE);
+
+        // A key is grouped without its padding, and shown with that of any row of the group.
+        paddedKeys.forEach((index, output) -> keyValues.set(
+                index,
+                new Case(
+                        List.of(new IsNull(keyValues.get(index))),
+                        List.of(new Literal(null, output.type())),
+                        output,
+                        output.type())));
     }
 
     PlanNode getPlan() {
@@ -67,18 +97,15 @@ final class AggregationPlanner {
         return new AggregateCall("count", List.of(), filter, false, List.of(), List.of(), List.of(output));
     }
 
-    static PlanNode planDistinct(PlanNode input, List<Column> columns) {
-        columns.forEach(TypeResolver::checkComparable);
-        return columns.isEmpty()
-                ? new Limit(input, 0, 1)
-                : new Aggregate(input, columns, List.of(), AggregateStep.SINGLE);
+    static AggregateCall createAnyValue(Column value, @Nullable Column filter, Column output) {
+        return new AggregateCall("any_value", List.of(value), filter, false, List.of(), List.of(), List.of(output));
     }
 
-    private static AggregateCall planCall(ProjectionBuilder projection, PendingAggregate aggregate, Column output) {
+    private AggregateCall planCall(ProjectionBuilder projection, PendingAggregate aggregate, Column output) {
         Expression filter = aggregate.filter();
-        Column filterColumn = projection.addOptional(filter);
+        Column filterColumn = filter == null ? null : planInput(projection, filter);
         List<Column> arguments = aggregate.call().arguments().stream()
-                .map(argument -> projection.addShared(guardArgument(argument, filter)))
+                .map(argument -> planInput(projection, guardArgument(argument, filter)))
                 .toList();
         List<SortKey> orderBy = projection.addSortKeys(aggregate.orderBy().stream()
                 .map(key -> key.withValue(guardArgument(key.value(), filter)))
@@ -93,6 +120,48 @@ final class AggregationPlanner {
                 List.of(output));
     }
 
+    private Column planInput(ProjectionBuilder projection, Expression value) {
+        if (!usesDirectArgument(value)) {
+            return projection.addShared(value);
+        }
+        Column output = scope.allocateColumn("argument", value.type());
+        groupedInputs.put(output, projectRowValues(projection, value));
+        return output;
+    }
+
+    /** Replaces the largest parts of value that use no direct argument by columns of projection. */
+    private Expression projectRowValues(ProjectionBuilder projection, Expression value) {
+        if (!usesDirectArgument(value)) {
+            return value instanceof Literal ? value : projection.addShared(value);
+        }
+        return value.withChildren(value.getChildren().stream()
+                .map(child -> projectRowValues(projection, child))
+                .toList());
+    }
+
+    private boolean usesDirectArgument(Expression value) {
+        Set<Column> directArguments = scope.calls().getDirectArguments().keySet();
+        return !directArguments.isEmpty() && !Collections.disjoint(Expressions.getColumns(value), directArguments);
+    }
+
+    /** Direct arguments must have one value per group, and see NULL for the keys that a grouping set lacks. */
+    private PlanNode planGroupedInputs(PlanNode input) {
+        if (groupedInputs.isEmpty()) {
+            return input;
+        }
+        Map<Column, Expression> directValues = new HashMap<>();
+        scope.calls()
+                .getDirectArguments()
+                .forEach((column, argument) -> directValues.put(column, rewriteNode(argument)));
+        List<Column> outputs = new ArrayList<>(input.getOutputColumns());
+        List<Expression> values = new ArrayList<>(outputs);
+        groupedInputs.forEach((output, value) -> {
+            outputs.add(output);
+            values.add(Expressions.replaceColumns(value, directValues));
+        });
+        return new Project(DeferredPlanner.planDeferred(scope, input, values), outputs, values);
+    }
+
     /** An argument must not fail on a row that FILTER excludes, as in sum(1 / x) FILTER (WHERE x &lt;&gt; 0). */
     static Expression guardArgument(Expression argument, @Nullable Expression filter) {
         return filter != null && FunctionRegistry.canFail(argument) && !FunctionRegistry.isVolatile(filter)
@@ -100,15 +169,10 @@ final class AggregationPlanner {
                 : argument;
     }
 
-    /** The direct arguments of WITHIN GROUP must have one value per group. */
-    private void checkDirectArguments(PendingAggregate aggregate) {
-        aggregate.directArguments().forEach(this::rewriteNode);
-    }
-
     /** Replaces keys by their columns. Throws if expression uses an input column outside of keys and aggregates. */
     Expression rewriteExpression(Expression expression) {
         int keyIndex = setIndexColumn != null && expression instanceof Literal ? groupBy.findKey(expression) : -1;
-        return keyIndex >= 0 ? keyColumns.get(keyIndex) : rewriteNode(expression);
+        return keyIndex >= 0 ? keyValues.get(keyIndex) : rewriteNode(expression);
     }
 
     private Expression rewriteNode(Expression expression) {
@@ -117,7 +181,7 @@ final class AggregationPlanner {
         }
         int keyIndex = groupBy.findKey(expression);
         if (keyIndex >= 0) {
-            return keyColumns.get(keyIndex);
+            return keyValues.get(keyIndex);
         }
         if (expression instanceof Column column) {
             return rewriteColumn(column);

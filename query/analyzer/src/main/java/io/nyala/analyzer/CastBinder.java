@@ -17,14 +17,9 @@ import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Binds explicit casts and typed constants. */
 final class CastBinder {
-    private static final Pattern BARE_NUMBER = Pattern.compile("[+-]?\\d+(\\.\\d*)?");
-    private static final Pattern DAYS_AND_HOURS = Pattern.compile("([+-]?\\d+) +([+-]?\\d+)");
-    private static final Pattern MINUTES_AND_SECONDS = Pattern.compile("([+-]?)(\\d+:\\d+(\\.\\d*)?)");
-
     private CastBinder() {}
 
     static Expression bindCast(Scope scope, TypeCast cast) {
@@ -43,7 +38,8 @@ final class CastBinder {
         if (!fields.isEmpty()
                 && cast.operand() instanceof Constant constant
                 && constant.kind() == ConstantKind.STRING) {
-            operand = new Literal(addIntervalUnits(constant.text().strip(), fields), DataType.UNKNOWN);
+            operand = Errors.runAtPosition(
+                    constant.position(), () -> TypeCoercion.createIntervalLiteral(constant.text(), fields));
         }
         Expression value;
         try {
@@ -103,20 +99,6 @@ final class CastBinder {
                 .map(element -> TypeCoercion.buildExplicitCast(element, type.getElementType()))
                 .toList();
         return TypeCoercion.buildExplicitCast(FunctionRegistry.buildArray(elements), type);
-    }
-
-    /** Spells out the units that the field range implies, as in INTERVAL '90' DAY. */
-    private static String addIntervalUnits(String text, List<String> fields) {
-        if (BARE_NUMBER.matcher(text).matches()) {
-            return text + " " + fields.getLast();
-        } else if (fields.getLast().equals("hour")
-                && DAYS_AND_HOURS.matcher(text).matches()) {
-            return DAYS_AND_HOURS.matcher(text).replaceFirst("$1 day $2 hour");
-        } else if (fields.equals(List.of("minute", "second"))
-                && MINUTES_AND_SECONDS.matcher(text).matches()) {
-            return MINUTES_AND_SECONDS.matcher(text).replaceFirst("$1\\0:$2");
-        }
-        return text;
     }
 
     private static Expression roundSeconds(Expression value, int precision) {

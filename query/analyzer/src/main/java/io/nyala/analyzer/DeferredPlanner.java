@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the plan nodes for the subqueries, set-returning functions and shared values of expressions. */
 final class DeferredPlanner {
@@ -46,8 +47,16 @@ final class DeferredPlanner {
             return input;
         }
         DeferredPlanner planner = new DeferredPlanner(scope, input);
-        planner.planSetFunctions(expressions);
+        planner.planSetFunctions(expressions, null);
         expressions.forEach(expression -> planner.planExpression(expression, List.of()));
+        return planner.plan;
+    }
+
+    /** Plans the set-returning calls of expressions, and adds to ordinalities the columns that order their elements. */
+    static PlanNode planNumberedSets(
+            Scope scope, PlanNode input, List<Expression> expressions, List<Column> ordinalities) {
+        DeferredPlanner planner = new DeferredPlanner(scope, input);
+        planner.planSetFunctions(expressions, ordinalities);
         return planner.plan;
     }
 
@@ -58,7 +67,7 @@ final class DeferredPlanner {
     }
 
     /** Calls of equal nesting depth run in lockstep, innermost first. */
-    private void planSetFunctions(List<Expression> expressions) {
+    private void planSetFunctions(List<Expression> expressions, @Nullable List<Column> ordinalities) {
         while (true) {
             List<Deferred.SetFunctionCall> innermostCalls = new ArrayList<>();
             for (Column column : placeholders.getReferencedColumns(expressions)) {
@@ -77,7 +86,12 @@ final class DeferredPlanner {
                 call.arguments().forEach(argument -> planExpression(argument, List.of()));
                 setCalls.add(new SetCall(call.name(), call.arguments(), call.outputs()));
             }
-            plan = new Unnest(plan, setCalls, null);
+            Column ordinality = null;
+            if (ordinalities != null) {
+                ordinality = scope.allocateColumn("ordinality", DataType.BIGINT);
+                ordinalities.add(ordinality);
+            }
+            plan = new Unnest(plan, setCalls, ordinality);
         }
     }
 

@@ -34,8 +34,8 @@ final class FromAnalyzer {
         }
         FromItem result = analyzeReference(outerScope, Namespace.EMPTY, references.getFirst());
         for (TableReference reference : references.subList(1, references.size())) {
-            JoinedTable crossJoin =
-                    new JoinedTable(JoinType.INNER, references.getFirst(), reference, null, List.of(), false, null, 0);
+            JoinedTable crossJoin = new JoinedTable(
+                    JoinType.INNER, references.getFirst(), reference, null, List.of(), false, false, null, 0);
             result = JoinAnalyzer.analyzeJoin(outerScope, Namespace.EMPTY, result, crossJoin);
         }
         return result;

@@ -1,8 +1,10 @@
 package io.nyala.analyzer;
 
+import static io.nyala.analyzer.Errors.createError;
 import static io.nyala.analyzer.ExpressionBinder.bindExpression;
 
 import io.nyala.analyzer.Namespace.Field;
+import io.nyala.common.SqlState;
 import io.nyala.function.FunctionKind;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
@@ -15,6 +17,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,14 +31,41 @@ final class FunctionTableAnalyzer {
         QueryPlan plan = table.calls().size() == 1 && !table.hasOrdinality() && !isSetFunction(firstCall)
                 ? planScalar(scope, firstCall, functionName)
                 : planSets(scope, table);
+        boolean hasRecord =
+                plan.getColumns().stream().anyMatch(column -> column.type().kind() == TypeKind.RECORD);
+        plan = hasRecord ? expandRecords(scope, plan, firstCall.position()) : plan;
         List<Field> fields = new ArrayList<>(plan.getFields());
-        boolean hasOneValue = fields.size() == (table.hasOrdinality() ? 2 : 1);
+        boolean hasOneValue = !hasRecord && fields.size() == (table.hasOrdinality() ? 2 : 1);
         if (hasOneValue && table.alias() != null && fields.getFirst().name().equals(functionName)) {
             fields.set(0, new Field(table.alias().name(), fields.getFirst().value(), null));
         }
         FromItem item = FromAnalyzer.applyAlias(
                 scope, new FromItem(plan.root(), Namespace.ofItem(functionName, null, fields)), table.alias());
-        return fields.size() == 1 ? new FromItem(item.plan(), item.namespace().markScalar()) : item;
+        return !hasRecord && fields.size() == 1
+                ? new FromItem(item.plan(), item.namespace().markScalar())
+                : item;
+    }
+
+    /** A function that returns the rows of a table has one column per field. */
+    private static QueryPlan expandRecords(Scope scope, QueryPlan plan, int position) {
+        ProjectionBuilder projection = new ProjectionBuilder(scope, plan.root());
+        List<Column> outputs = new ArrayList<>();
+        for (Column column : plan.getColumns()) {
+            List<String> fieldNames = column.type().fieldNames();
+            if (column.type().kind() != TypeKind.RECORD) {
+                outputs.add(projection.addUnique(column.name(), column));
+            } else if (fieldNames.isEmpty()) {
+                throw createError(
+                        SqlState.SYNTAX_ERROR,
+                        position,
+                        "a column definition list is required for functions returning \"record\"");
+            }
+            for (int index = 0; index < fieldNames.size(); index++) {
+                outputs.add(
+                        projection.addUnique(fieldNames.get(index), FunctionRegistry.buildFieldAccess(column, index)));
+            }
+        }
+        return QueryPlan.ofColumns(projection.buildPlan(), outputs);
     }
 
     private static boolean isSetFunction(SqlExpression syntax) {

@@ -1,8 +1,10 @@
 package io.nyala.analyzer;
 
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.And;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -14,8 +16,10 @@ import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +35,15 @@ final class GroupingSetPlanner {
      * Returns an aggregation whose keys are new columns for those of aggregate, followed by the 1-based set number.
      *
      * @param sets the indexes of the keys of each set
+     * @param groupedInputs the inputs of calls that the caller computes from the result's input. Their expressions are
+     *     replaced by ones over its columns
      */
-    static Aggregate expandSets(Scope scope, Aggregate aggregate, List<BitSet> sets) {
-        List<Column> sources = new ArrayList<>(new LinkedHashSet<>(listCallInputs(aggregate.calls())));
+    static Aggregate expandSets(
+            Scope scope, Aggregate aggregate, List<BitSet> sets, Map<Column, Expression> groupedInputs) {
+        Set<Column> callInputs = new LinkedHashSet<>(listCallInputs(aggregate.calls()));
+        groupedInputs.values().forEach(value -> Expressions.collectColumns(value, callInputs));
+        callInputs.retainAll(Set.copyOf(aggregate.input().getOutputColumns()));
+        List<Column> sources = List.copyOf(callInputs);
         List<List<Expression>> projections = new ArrayList<>();
         List<List<Expression>> emptySetRows = new ArrayList<>();
         for (BitSet set : sets) {
@@ -69,8 +79,15 @@ final class GroupingSetPlanner {
 
         List<Column> columns = input.getOutputColumns();
         int keyCount = aggregate.keys().size() + 1;
-        UnaryOperator<Column> mapping = source -> columns.get(keyCount + sources.indexOf(source));
+        Map<Column, Column> expandedColumns = new HashMap<>();
+        sources.forEach(source -> expandedColumns.put(source, columns.get(keyCount + expandedColumns.size())));
+        UnaryOperator<Column> mapping = source -> expandedColumns.getOrDefault(source, source);
         Column rowFilter = emptySetRows.isEmpty() ? null : columns.getLast();
+        groupedInputs.replaceAll((output, value) -> {
+            Expression expandedValue = Expressions.replaceColumns(value, expandedColumns);
+            boolean isFilter = aggregate.calls().stream().anyMatch(call -> output.equals(call.filter()));
+            return isFilter && rowFilter != null ? new And(List.of(rowFilter, expandedValue)) : expandedValue;
+        });
         List<AggregateCall> calls = aggregate.calls().stream()
                 .map(call -> mapCall(call, mapping, rowFilter))
                 .toList();

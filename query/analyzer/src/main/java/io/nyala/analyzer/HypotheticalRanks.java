@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Case;
@@ -37,8 +38,10 @@ final class HypotheticalRanks {
         }
         Expression precedes = buildPrecedenceTest(values, keys, name.equals("cume_dist"));
         List<Expression> distinctKeys = name.equals("dense_rank")
-                ? List.of(FunctionRegistry.buildRow(
-                        keys.stream().map(SortExpression::value).toList()))
+                ? List.of(FunctionRegistry.buildRow(keys.stream()
+                        .map(SortExpression::value)
+                        .map(Padding::removePadding)
+                        .toList()))
                 : List.of();
         Expression precedingCount = counter.addCount(precedes, distinctKeys);
         return switch (name) {

@@ -12,6 +12,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Coalesce;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expressions;
 import io.nyala.parser.ast.TableReference;
 import io.nyala.parser.ast.TableReference.DerivedTable;
@@ -22,8 +23,10 @@ import io.nyala.parser.ast.TableReference.SampledRelation;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.DependentJoin;
+import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -39,6 +42,10 @@ final class JoinAnalyzer {
 
     /** @param left the analyzed left side of join */
     static FromItem analyzeJoin(Scope outerScope, Namespace lateralNames, FromItem left, JoinedTable join) {
+        if (join.isAsOf()) {
+            throw createError(SqlState.FEATURE_NOT_SUPPORTED, join.position(), "ASOF JOIN is not supported")
+                    .withHint("Use a LATERAL subquery with ORDER BY and LIMIT 1.");
+        }
         boolean canBeLateral = canBeLateral(join.right());
         FromItem right = FromAnalyzer.analyzeReference(
                 outerScope, canBeLateral ? lateralNames.concatenate(left.namespace()) : lateralNames, join.right());
@@ -64,6 +71,11 @@ final class JoinAnalyzer {
                 : new JoinClause(
                         join.condition() == null ? Literal.TRUE : bindCondition(scope, join.condition(), "JOIN/ON"),
                         scope.namespace().fields());
+        if (kind == JoinKind.SEMI || kind == JoinKind.ANTI) {
+            return new FromItem(
+                    planExistenceJoin(scope, kind, left.plan(), right.plan(), clause.condition()), left.namespace());
+        }
+
         FromItem leftInput = isLeftPadded ? markRows(scope, left) : left;
         FromItem rightInput = isRightPadded ? markRows(scope, right) : right;
         PlanNode plan = kind == JoinKind.INNER
@@ -126,7 +138,7 @@ final class JoinAnalyzer {
                     TypeCoercion.buildComparison(ComparisonOperator.EQUAL, leftField.value(), rightField.value()));
             fields.add(
                     switch (join.type()) {
-                        case INNER, LEFT -> createMergedField(leftField, values.getFirst());
+                        case INNER, LEFT, SEMI, ANTI -> createMergedField(leftField, values.getFirst());
                         case RIGHT -> createMergedField(rightField, values.getLast());
                         case FULL ->
                             new Field(
@@ -151,6 +163,16 @@ final class JoinAnalyzer {
                     "column \"" + name + "\" specified in USING clause does not exist in " + side + " table");
         }
         return field;
+    }
+
+    /** Plans a SEMI or ANTI join as EXISTS or NOT EXISTS. */
+    private static PlanNode planExistenceJoin(
+            Scope scope, JoinKind kind, PlanNode left, PlanNode right, Expression condition) {
+        Column mark = scope.allocateColumn("match", DataType.BOOLEAN);
+        PlanNode matches = DeferredPlanner.planFilter(scope, right, condition);
+        return new Filter(
+                new DependentJoin(JoinKind.MARK, left, matches, Literal.TRUE, mark),
+                kind == JoinKind.SEMI ? mark : new Not(mark));
     }
 
     private static PlanNode planInnerJoin(

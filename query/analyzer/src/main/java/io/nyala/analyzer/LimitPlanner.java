@@ -19,6 +19,7 @@ import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans ORDER BY with LIMIT, OFFSET and FETCH. */
@@ -27,7 +28,12 @@ final class LimitPlanner {
 
     private LimitPlanner() {}
 
-    static PlanNode planSortAndLimit(Scope outerScope, PlanNode input, List<SortKey> keys, Query query) {
+    /** @param tieBreakers columns that order the rows that are equal by orderBy. WITH TIES ignores them */
+    static PlanNode planSortAndLimit(
+            Scope outerScope, PlanNode input, List<SortKey> orderBy, List<Column> tieBreakers, Query query) {
+        List<SortKey> keys = Stream.concat(
+                        orderBy.stream(), tieBreakers.stream().map(column -> new SortKey(column, false, false)))
+                .toList();
         if (query.limit() == null && query.offset() == null) {
             return planSort(input, keys);
         }
@@ -41,7 +47,7 @@ final class LimitPlanner {
                     offsetLiteral.value() instanceof Long count ? count : 0,
                     limitLiteral.value() instanceof Long count ? count : Long.MAX_VALUE);
         }
-        return planSort(planRankFilter(scope, input, keys, offset, limit, query.hasTies()), keys);
+        return planSort(planRankFilter(scope, input, keys, offset, limit, query.hasTies() ? orderBy : List.of()), keys);
     }
 
     private static PlanNode planSort(PlanNode input, List<SortKey> keys) {
@@ -65,15 +71,20 @@ final class LimitPlanner {
         return new Literal(value, DataType.BIGINT);
     }
 
-    /** Selects rows by their number, for the counts that a Limit node cannot express. */
+    /** Selects rows by their number, for the counts that a Limit node cannot express. tieKeys is empty without WITH TIES. */
     private static PlanNode planRankFilter(
-            Scope scope, PlanNode input, List<SortKey> keys, Expression offset, Expression limit, boolean hasTies) {
+            Scope scope,
+            PlanNode input,
+            List<SortKey> keys,
+            Expression offset,
+            Expression limit,
+            List<SortKey> tieKeys) {
         Column rowNumber = scope.allocateColumn("row_number", DataType.BIGINT);
         PlanNode plan = WindowPlanner.planRanking(input, "row_number", List.of(), keys, rowNumber);
         Column rank = rowNumber;
-        if (hasTies) {
+        if (!tieKeys.isEmpty()) {
             rank = scope.allocateColumn("rank", DataType.BIGINT);
-            plan = WindowPlanner.planRanking(plan, "rank", List.of(), keys, rank);
+            plan = WindowPlanner.planRanking(plan, "rank", List.of(), tieKeys, rank);
         }
         Literal zero = new Literal(0L, DataType.BIGINT);
         Expression skippedCount = new Coalesce(List.of(offset, zero), DataType.BIGINT);

@@ -3,6 +3,7 @@ package io.nyala.analyzer;
 import static io.nyala.analyzer.ExpressionBinder.bindCondition;
 import static io.nyala.analyzer.ExpressionBinder.bindExpression;
 import static io.nyala.analyzer.ExpressionBinder.bindExpressions;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.nyala.common.NyalaException;
@@ -12,6 +13,7 @@ import io.nyala.function.TypeCoercion;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.And;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
@@ -30,14 +32,32 @@ import io.nyala.parser.ast.SqlExpression.TestedValue;
 import io.nyala.parser.ast.SqlExpression.ValueTest;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Binds operators and predicates, and expands comparisons of rows into comparisons of their fields. */
 final class PredicateBinder {
     private static final Map<String, String> NEGATED_COMPARISONS =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
+    /** The fields of a row constructor, or another expression as the only field. */
+    private record Operand(List<Expression> fields, boolean isRow) {
+        /** Two row constructors are compared field by field. Otherwise a row constructor is one record value. */
+        Expression compareWith(String symbol, Operand other) {
+            return isRow && other.isRow
+                    ? compareRows(symbol, fields, other.fields)
+                    : compareRows(symbol, List.of(buildValue()), List.of(other.buildValue()));
+        }
+
+        private Expression buildValue() {
+            return isRow ? FunctionRegistry.buildRow(fields) : fields.getFirst();
+        }
+    }
 
     private PredicateBinder() {}
 
@@ -164,15 +184,18 @@ final class PredicateBinder {
     }
 
     static Expression bindBetween(Scope scope, Between between) {
-        List<Expression> operand = bindSharedFields(scope, between.operand());
-        List<Expression> low = bindSharedFields(scope, between.low());
-        List<Expression> high = bindSharedFields(scope, between.high());
-        Expression test = new And(List.of(compareRows(">=", operand, low), compareRows("<=", operand, high)));
+        Operand operand = bindSharedOperand(scope, between.operand());
+        Operand low = bindSharedOperand(scope, between.low());
+        Operand high = bindSharedOperand(scope, between.high());
+        Expression test = new And(List.of(operand.compareWith(">=", low), operand.compareWith("<=", high)));
         if (!between.isSymmetric()) {
             return test;
         }
-        return new Or(
-                List.of(test, new And(List.of(compareRows(">=", operand, high), compareRows("<=", operand, low)))));
+        return new Or(List.of(test, new And(List.of(operand.compareWith(">=", high), operand.compareWith("<=", low)))));
+    }
+
+    private static Operand bindSharedOperand(Scope scope, SqlExpression syntax) {
+        return new Operand(bindSharedFields(scope, syntax), syntax instanceof RowConstructor);
     }
 
     private static List<Expression> bindSharedFields(Scope scope, SqlExpression syntax) {
@@ -181,16 +204,44 @@ final class PredicateBinder {
                 .toList();
     }
 
+    /**
+     * As in PostgreSQL, the candidates that use no column of this query level get one common type. Each of the others is
+     * compared in the type that suits it alone.
+     */
     static Expression bindInValues(Scope scope, InValues in) {
-        if (!(in.operand() instanceof RowConstructor)) {
-            return TypeCoercion.buildInList(
-                    bindExpression(scope, in.operand()), bindExpressions(scope, in.candidates()));
+        List<Expression> tests = new ArrayList<>();
+        if (in.operand() instanceof RowConstructor) {
+            Operand operand = bindSharedOperand(scope, in.operand());
+            for (SqlExpression candidate : in.candidates()) {
+                tests.add(operand.compareWith(
+                        "=", new Operand(bindFields(scope, candidate), candidate instanceof RowConstructor)));
+            }
+            return tests.size() == 1 ? tests.getFirst() : new Or(tests);
         }
-        List<Expression> operand = bindSharedFields(scope, in.operand());
-        List<Expression> comparisons = in.candidates().stream()
-                .map(candidate -> compareRows("=", operand, bindFields(scope, candidate)))
-                .toList();
-        return comparisons.size() == 1 ? comparisons.getFirst() : new Or(comparisons);
+
+        Expression value = bindExpression(scope, in.operand());
+        Map<Boolean, List<Expression>> candidates = bindExpressions(scope, in.candidates()).stream()
+                .collect(Collectors.partitioningBy(candidate -> usesLocalColumn(scope, candidate)));
+        List<Expression> constants = requireNonNull(candidates.get(false));
+        List<Expression> variables = requireNonNull(candidates.get(true));
+        Expression operand = variables.isEmpty() ? value : ExpressionBinder.shareOperand(scope, value);
+        if (!constants.isEmpty()) {
+            tests.add(TypeCoercion.buildInList(operand, constants));
+        }
+        variables.forEach(
+                variable -> tests.add(TypeCoercion.buildComparison(ComparisonOperator.EQUAL, operand, variable)));
+        return tests.size() == 1 ? tests.getFirst() : new Or(tests);
+    }
+
+    private static boolean usesLocalColumn(Scope scope, Expression expression) {
+        if (expression instanceof Literal) {
+            return false;
+        }
+        Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(List.of(expression));
+        return !columns.isEmpty()
+                && (!Collections.disjoint(columns, scope.namespace().getColumns())
+                        || scope.calls().containsAggregate(columns)
+                        || scope.calls().containsWindow(columns));
     }
 
     /** "x op ALL (query)" is the negation of "some row fails op". */

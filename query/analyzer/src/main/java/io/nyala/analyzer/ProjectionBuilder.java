@@ -2,6 +2,7 @@ package io.nyala.analyzer;
 
 import io.nyala.analyzer.SelectCalls.SortExpression;
 import io.nyala.function.FunctionRegistry;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.PlanNode;
@@ -23,6 +24,7 @@ final class ProjectionBuilder {
     private final Set<Column> outputs = new LinkedHashSet<>();
     private final List<Expression> expressions = new ArrayList<>();
     private final Map<Expression, Column> sharedColumns = new HashMap<>();
+    private boolean keepsInput;
 
     ProjectionBuilder(Scope scope, PlanNode input) {
         this.scope = scope;
@@ -30,7 +32,9 @@ final class ProjectionBuilder {
         this.inputColumns = new LinkedHashSet<>(input.getOutputColumns());
     }
 
+    /** buildPlan then returns the input itself unless a further column is added. */
     void keepInputColumns() {
+        keepsInput = true;
         inputColumns.forEach(this::addShared);
     }
 
@@ -50,6 +54,11 @@ final class ProjectionBuilder {
         return values.stream().map(this::addShared).toList();
     }
 
+    /** Returns a column by which to sort, group or partition rows in place of expression. */
+    Column addKey(Expression expression) {
+        return addShared(Padding.removePadding(expression));
+    }
+
     @Nullable
     Column addOptional(@Nullable Expression expression) {
         return expression == null ? null : addShared(expression);
@@ -57,7 +66,7 @@ final class ProjectionBuilder {
 
     List<SortKey> addSortKeys(List<SortExpression> keys) {
         return keys.stream()
-                .map(key -> new SortKey(addShared(key.value()), key.isDescending(), key.isNullsFirst()))
+                .map(key -> new SortKey(addKey(key.value()), key.isDescending(), key.isNullsFirst()))
                 .toList();
     }
 
@@ -76,6 +85,9 @@ final class ProjectionBuilder {
     }
 
     PlanNode buildPlan() {
+        if (keepsInput && outputs.size() == inputColumns.size()) {
+            return input;
+        }
         return new Project(DeferredPlanner.planDeferred(scope, input, expressions), List.copyOf(outputs), expressions);
     }
 }

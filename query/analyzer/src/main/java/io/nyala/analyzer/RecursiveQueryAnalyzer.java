@@ -18,6 +18,7 @@ import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ final class RecursiveQueryAnalyzer {
     private final int workTableId;
     /** Set while the recursive term is analyzed. */
     private @Nullable QueryPlan anchor;
+
+    private boolean isStepAnalyzed;
 
     RecursiveQueryAnalyzer(Scope outerScope, CommonTable definition) {
         this.outerScope = outerScope;
@@ -44,6 +47,8 @@ final class RecursiveQueryAnalyzer {
         QueryPlan anchorPlan = QueryAnalyzer.analyzeQuery(scope, operation.left());
         anchor = anchorPlan;
         QueryPlan step = QueryAnalyzer.analyzeQuery(scope, operation.right());
+        anchor = null;
+        isStepAnalyzed = true;
         int referenceCount = countSelfReferences(step.root());
         if (referenceCount == 0) {
             QueryPlan union = SetOperationAnalyzer.combineOperands(scope, operation, List.of(anchorPlan, step));
@@ -51,10 +56,7 @@ final class RecursiveQueryAnalyzer {
         } else if (referenceCount > 1) {
             throw createMisplacedReferenceError("more than once");
         } else if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {
-            throw createError(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    definition.position(),
-                    "ORDER BY, LIMIT and OFFSET in a recursive query are not implemented");
+            throw createTrailingClauseError();
         }
         checkReferencePath(step.root());
 
@@ -63,6 +65,7 @@ final class RecursiveQueryAnalyzer {
         checkTypes(types, SetOperationAnalyzer.findCommonTypes(operation, List.of(anchorPlan, step)));
         if (!operation.isAll()) {
             columns.forEach(TypeResolver::checkComparable);
+            columns.forEach(column -> TypeResolver.rejectPadding(column, "a recursive UNION"));
         }
         PlanNode root = new RecursiveUnion(
                 workTableId,
@@ -74,7 +77,9 @@ final class RecursiveQueryAnalyzer {
     }
 
     QueryPlan planSelfReference() {
-        if (anchor == null) {
+        if (isStepAnalyzed) {
+            throw createTrailingClauseError();
+        } else if (anchor == null) {
             throw new NyalaException(
                     SqlState.INVALID_RECURSION,
                     "recursive query \"" + definition.name()
@@ -84,18 +89,21 @@ final class RecursiveQueryAnalyzer {
         return QueryPlan.ofColumns(new WorkTableScan(workTableId, columns), columns);
     }
 
-    /** The columns have no modifiers, because each iteration can increase a length or a scale. */
+    /** Each iteration can increase a length or a scale. The length of character(n) stays, since it implies the padding. */
+    private static DataType getIterationType(DataType type) {
+        return type.kind() == TypeKind.CHAR ? type : TypeResolver.removeModifiers(type);
+    }
+
     private List<Column> allocateColumns(QueryPlan anchorPlan) {
         return anchorPlan.outputs().stream()
                 .map(output -> outerScope.allocateColumn(
-                        output.name(),
-                        TypeResolver.removeModifiers(output.column().type())))
+                        output.name(), getIterationType(output.column().type())))
                 .toList();
     }
 
     private void checkTypes(List<DataType> anchorTypes, List<DataType> overallTypes) {
         for (int index = 0; index < anchorTypes.size(); index++) {
-            if (!anchorTypes.get(index).equals(TypeResolver.removeModifiers(overallTypes.get(index)))) {
+            if (!anchorTypes.get(index).equals(getIterationType(overallTypes.get(index)))) {
                 throw createError(
                                 SqlState.DATATYPE_MISMATCH,
                                 definition.position(),
@@ -144,5 +152,12 @@ final class RecursiveQueryAnalyzer {
                 SqlState.INVALID_RECURSION,
                 definition.position(),
                 "recursive reference to query \"" + definition.name() + "\" must not appear " + location);
+    }
+
+    private NyalaException createTrailingClauseError() {
+        return createError(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                definition.position(),
+                "ORDER BY, LIMIT and OFFSET in a recursive query are not implemented");
     }
 }

@@ -22,12 +22,7 @@ final class SelectCalls {
         }
     }
 
-    record PendingAggregate(
-            Call call,
-            @Nullable Expression filter,
-            boolean isDistinct,
-            List<SortExpression> orderBy,
-            List<Expression> directArguments) {}
+    record PendingAggregate(Call call, @Nullable Expression filter, boolean isDistinct, List<SortExpression> orderBy) {}
 
     record PendingGrouping(List<Expression> arguments, int position) {}
 
@@ -49,6 +44,7 @@ final class SelectCalls {
             PendingFrame frame) {}
 
     private final Map<Column, PendingAggregate> aggregates = new LinkedHashMap<>();
+    private final Map<Column, Expression> directArguments = new LinkedHashMap<>();
     private final Map<Column, PendingGrouping> groupings = new HashMap<>();
     private final Map<Column, PendingWindow> windows = new LinkedHashMap<>();
     private final Map<String, WindowDefinition> namedWindows = new HashMap<>();
@@ -62,6 +58,11 @@ final class SelectCalls {
     /** Returns the result column, which is shared with an equal earlier call. */
     Column addAggregate(PendingAggregate aggregate, Column output) {
         return addCall(aggregates, aggregate, aggregate, output);
+    }
+
+    /** Returns a column that stands for a direct argument of WITHIN GROUP, which is evaluated on the group's keys. */
+    Column addDirectArgument(Expression argument, Column output) {
+        return addCall(directArguments, argument, List.of("direct", argument), output);
     }
 
     Column addGrouping(PendingGrouping grouping, Column output) {
@@ -80,6 +81,10 @@ final class SelectCalls {
 
     Map<Column, PendingAggregate> getAggregates() {
         return aggregates;
+    }
+
+    Map<Column, Expression> getDirectArguments() {
+        return directArguments;
     }
 
     Map<Column, PendingGrouping> getGroupings() {

@@ -16,7 +16,6 @@ import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.Constant;
 import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.Star;
-import io.nyala.plan.PlanNode;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -144,18 +143,27 @@ final class SelectList {
         return targets.size() - 1;
     }
 
-    /** Returns a plan with one output for each value, hidden ones included. */
-    QueryPlan planValues(PlanNode input, UnaryOperator<Expression> rewriter) {
-        ProjectionBuilder projection = new ProjectionBuilder(scope, input);
+    String getName(int index) {
+        return targets.get(index).name();
+    }
+
+    /** Returns all values, hidden ones included, after rewriter. An untyped one becomes text. */
+    List<Expression> rewriteValues(UnaryOperator<Expression> rewriter) {
+        return targets.stream()
+                .map(target -> target.value().type().kind() == TypeKind.UNKNOWN
+                        ? scope.state().getParameters().getTextOutput(target.value())
+                        : Errors.runAtPosition(target.position(), () -> rewriter.apply(target.value())))
+                .toList();
+    }
+
+    /** @param columns the column of each value */
+    List<OutputColumn> describeOutputs(List<Column> columns) {
         List<OutputColumn> outputs = new ArrayList<>();
-        for (Target target : targets) {
+        for (Target target : targets.subList(0, outputCount)) {
             boolean isUntyped = target.value().type().kind() == TypeKind.UNKNOWN;
-            Expression value = isUntyped
-                    ? scope.state().getParameters().getTextOutput(target.value())
-                    : Errors.runAtPosition(target.position(), () -> rewriter.apply(target.value()));
-            Column column = projection.addUnique(target.name(), value);
-            outputs.add(new OutputColumn(target.name(), column, target.origin(), isUntyped ? target.value() : null));
+            outputs.add(new OutputColumn(
+                    target.name(), columns.get(outputs.size()), target.origin(), isUntyped ? target.value() : null));
         }
-        return new QueryPlan(projection.buildPlan(), outputs);
+        return outputs;
     }
 }

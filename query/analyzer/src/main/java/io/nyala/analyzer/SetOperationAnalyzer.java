@@ -6,6 +6,7 @@ import io.nyala.analyzer.QueryPlan.OutputColumn;
 import io.nyala.common.SqlState;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.And;
@@ -71,7 +72,7 @@ final class SetOperationAnalyzer {
         }
         PlanNode union = createUnion(inputs, columns);
         return QueryPlan.ofColumns(
-                operation.isAll() ? union : AggregationPlanner.planDistinct(union, columns), columns);
+                operation.isAll() ? union : DistinctPlanner.planDistinct(scope, union, columns), columns);
     }
 
     static List<DataType> findCommonTypes(SetOperation operation, List<QueryPlan> operands) {
@@ -103,7 +104,11 @@ final class SetOperationAnalyzer {
             Scope scope, SetOperation operation, List<PlanNode> inputs, List<Column> columns) {
         columns.forEach(TypeResolver::checkComparable);
         Column isLeft = scope.allocateColumn("is_left", DataType.BOOLEAN);
-        List<Column> unionColumns = new ArrayList<>(columns);
+        List<Column> unionColumns = new ArrayList<>();
+        for (Column column : columns) {
+            unionColumns.add(
+                    Padding.holdsPadding(column.type()) ? scope.allocateColumn(column.name(), column.type()) : column);
+        }
         unionColumns.add(isLeft);
         PlanNode union = createUnion(
                 List.of(
@@ -112,10 +117,20 @@ final class SetOperationAnalyzer {
                 unionColumns);
         Column leftCount = scope.allocateColumn("left_count", DataType.BIGINT);
         Column totalCount = scope.allocateColumn("total_count", DataType.BIGINT);
-        List<AggregateCall> calls = List.of(
+        List<AggregateCall> calls = new ArrayList<>(List.of(
                 AggregationPlanner.createRowCount(isLeft, leftCount),
-                AggregationPlanner.createRowCount(null, totalCount));
-        PlanNode counts = new Aggregate(union, columns, calls, AggregateStep.SINGLE);
+                AggregationPlanner.createRowCount(null, totalCount)));
+        ProjectionBuilder projection = new ProjectionBuilder(scope, union);
+        projection.keepInputColumns();
+        List<Column> keys = new ArrayList<>();
+        for (Column column : columns) {
+            Column source = unionColumns.get(keys.size());
+            keys.add(projection.addKey(source));
+            if (!source.equals(column)) {
+                calls.add(AggregationPlanner.createAnyValue(source, isLeft, column));
+            }
+        }
+        PlanNode counts = new Aggregate(projection.buildPlan(), keys, calls, AggregateStep.SINGLE);
         Expression rightCount = FunctionRegistry.resolveOperator("-", List.of(totalCount, leftCount));
         boolean isIntersect = operation.operator() == SetOperator.INTERSECT;
         if (!operation.isAll()) {

@@ -5,6 +5,7 @@ import static io.nyala.analyzer.Errors.createError;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.Expression;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.DataType;
@@ -158,6 +159,16 @@ final class TypeResolver {
         if (key.type().kind() == TypeKind.JSON) {
             throw new NyalaException(
                     SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
+        }
+    }
+
+    /** Throws if construct, which must both compare and return value, cannot do so because value holds padding. */
+    static void rejectPadding(Expression value, String construct) {
+        if (Padding.holdsPadding(value.type())) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            construct + " is not supported for type character without a length")
+                    .withHint("Cast the value to text or to character(n).");
         }
     }
 }

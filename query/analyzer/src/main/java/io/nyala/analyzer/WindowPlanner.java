@@ -56,7 +56,11 @@ final class WindowPlanner {
 
     private Ordering planOrdering(PendingWindow window) {
         return new Ordering(
-                window.partitionBy().stream().map(this::addColumn).distinct().toList(),
+                window.partitionBy().stream()
+                        .map(rewriter)
+                        .map(projection::addKey)
+                        .distinct()
+                        .toList(),
                 projection.addSortKeys(window.orderBy().stream()
                         .map(key -> key.withValue(rewriter.apply(key.value())))
                         .toList()));

@@ -13,6 +13,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
+import io.nyala.function.text.IntervalParser;
 import io.nyala.function.text.NumberText;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
@@ -39,6 +40,11 @@ public final class TypeCoercion {
                     Integers.isInRange(value.longValue(), TypeKind.INTEGER) ? DataType.INTEGER : DataType.BIGINT);
         }
         return new Literal(value, Decimals.getNarrowestType(value));
+    }
+
+    /** Parses an interval constant whose type has fieldRange, such as [day, hour], which gives units to bare numbers. */
+    public static Literal createIntervalLiteral(String text, List<String> fieldRange) {
+        return new Literal(IntervalParser.parseInterval(text, fieldRange), DataType.INTERVAL);
     }
 
     public static boolean canCoerce(DataType source, DataType target, CoercionContext context) {

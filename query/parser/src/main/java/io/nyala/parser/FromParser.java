@@ -21,12 +21,15 @@ final class FromParser {
     private static final Set<String> JOIN_KEYWORDS =
             Set.of("join", "inner", "left", "right", "full", "cross", "natural");
 
+    /** PostgreSQL does not reserve these, but as an alias they would turn another dialect's join into an inner join. */
+    private static final Set<String> UNRESERVED_JOIN_KEYWORDS = Set.of("semi", "anti", "asof", "positional");
+
     private FromParser() {}
 
     static TableReference parseTableReference(TokenStream tokens) {
         tokens.enterNesting();
         TableReference table = parsePrimary(tokens);
-        for (int count = 1; JOIN_KEYWORDS.contains(tokens.peekSyntax()); count++) {
+        for (int count = 1; isAtJoin(tokens); count++) {
             tokens.checkLimit(count, ParserLimits.MAX_CHAIN_LENGTH, "joined tables");
             table = parseJoin(tokens, table);
         }
@@ -34,30 +37,57 @@ final class FromParser {
         return table;
     }
 
-    private static TableReference parseJoin(TokenStream tokens, TableReference left) {
-        int position = tokens.getPosition();
-        boolean isCross = tokens.acceptToken("cross");
-        boolean isNatural = !isCross && tokens.acceptToken("natural");
-        JoinType type = isCross ? JoinType.INNER : parseJoinType(tokens);
-        tokens.expectTokens("join");
-        if (isCross || isNatural) {
-            return new JoinedTable(type, left, parsePrimary(tokens), null, List.of(), isNatural, null, position);
+    private static boolean isAtJoin(TokenStream tokens) {
+        int distance = 0;
+        while (distance < 2
+                && UNRESERVED_JOIN_KEYWORDS.contains(tokens.peekToken(distance).getSyntax())) {
+            distance++;
         }
-        // In "a JOIN b JOIN c ON x ON y" the right side is itself a join.
-        TableReference right = parseTableReference(tokens);
-        if (tokens.expectAny("on", "using").equals("on")) {
-            SqlExpression condition = ExpressionParser.parseExpression(tokens);
-            return new JoinedTable(type, left, right, condition, List.of(), false, null, position);
-        }
-        List<String> columnNames = tokens.parseParenthesizedList(TokenStream::readIdentifier);
-        tokens.rejectFeature("an alias of a USING clause", "as");
-        return new JoinedTable(type, left, right, null, columnNames, false, null, position);
+        return JOIN_KEYWORDS.contains(tokens.peekToken(distance).getSyntax());
     }
 
-    private static JoinType parseJoinType(TokenStream tokens) {
-        String keyword = tokens.acceptAny("left", "right", "full");
-        tokens.acceptToken(keyword == null ? "inner" : "outer");
-        return keyword == null ? JoinType.INNER : JoinType.valueOf(keyword.toUpperCase(Locale.ROOT));
+    private static TableReference parseJoin(TokenStream tokens, TableReference left) {
+        int position = tokens.getPosition();
+        tokens.rejectFeature("POSITIONAL JOIN", "positional");
+        boolean isCross = tokens.acceptToken("cross");
+        boolean isNatural = !isCross && tokens.acceptToken("natural");
+        boolean isAsOf = !isCross && !isNatural && tokens.acceptToken("asof");
+        boolean isSwapped = !isAsOf && (tokens.isAtSequence("right", "semi") || tokens.isAtSequence("right", "anti"));
+        JoinType type = isCross ? JoinType.INNER : parseJoinType(tokens, isSwapped);
+        tokens.expectTokens("join");
+
+        // In "a JOIN b JOIN c ON x ON y" the right side is itself a join.
+        TableReference right = isCross || isNatural ? parsePrimary(tokens) : parseTableReference(tokens);
+        SqlExpression condition = null;
+        List<String> columnNames = List.of();
+        if (!isCross && !isNatural) {
+            if (tokens.expectAny("on", "using").equals("on")) {
+                condition = ExpressionParser.parseExpression(tokens);
+            } else {
+                columnNames = tokens.parseParenthesizedList(TokenStream::readIdentifier);
+                tokens.rejectFeature("an alias of a USING clause", "as");
+            }
+        }
+        return new JoinedTable(
+                type,
+                isSwapped ? right : left,
+                isSwapped ? left : right,
+                condition,
+                columnNames,
+                isNatural,
+                isAsOf,
+                null,
+                position);
+    }
+
+    private static JoinType parseJoinType(TokenStream tokens, boolean isSwapped) {
+        String side = tokens.acceptAny("left", "right", "full");
+        String keyword = side == null || side.equals("left") || isSwapped ? tokens.acceptAny("semi", "anti") : null;
+        if (keyword == null) {
+            tokens.acceptToken(side == null ? "inner" : "outer");
+            keyword = side == null ? "inner" : side;
+        }
+        return JoinType.valueOf(keyword.toUpperCase(Locale.ROOT));
     }
 
     private static TableReference parsePrimary(TokenStream tokens) {
@@ -134,12 +164,13 @@ final class FromParser {
                 join.condition(),
                 join.usingColumns(),
                 join.isNatural(),
+                join.isAsOf(),
                 parseAlias(tokens),
                 join.position());
     }
 
     private static @Nullable Alias parseAlias(TokenStream tokens) {
-        if (!tokens.acceptToken("as") && !tokens.peekToken().isIdentifier()) {
+        if (!tokens.acceptToken("as") && (!tokens.peekToken().isIdentifier() || isAtJoin(tokens))) {
             return null;
         }
         int position = tokens.getPosition();

@@ -178,8 +178,7 @@ final class PrimaryParser {
         TypeName type = TypeParser.parseElementType(tokens, true);
         Constant value = parseString(tokens);
         if (type.name().equals("interval")) {
-            List<String> fields = TypeParser.parseIntervalFields(tokens);
-            type = new TypeName(type.name(), type.modifiers(), fields, false, type.position());
+            type = TypeParser.parseIntervalFields(tokens, type);
         }
         return new TypeCast(value, type, type.position());
     }

@@ -2,6 +2,7 @@ package io.nyala.parser;
 
 import io.nyala.parser.Token.Kind;
 import io.nyala.parser.ast.Statement;
+import io.nyala.parser.ast.TypeName;
 import java.util.List;
 import java.util.Locale;
 
@@ -46,9 +47,10 @@ final class SessionParser {
             return List.of(parseSettingValue(tokens));
         }
         String offset = tokens.readText(Kind.STRING).strip();
-        TypeParser.parseIntervalFields(tokens);
+        TypeParser.parseIntervalFields(tokens, new TypeName("interval", tokens.getPosition()));
         boolean isWest = offset.startsWith("-");
-        String magnitude = isWest || offset.startsWith("+") ? offset.substring(1) : offset;
+        String magnitude =
+                (isWest || offset.startsWith("+") ? offset.substring(1) : offset).replaceFirst("^(\\d\\d):00$", "$1");
         return List.of(isWest ? "<-" + magnitude + ">+" + magnitude : "<+" + magnitude + ">-" + magnitude);
     }
 

@@ -57,7 +57,8 @@ final class StatementParser {
             case "call" -> parseCall(tokens);
             case "update", "delete", "merge" ->
                 throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT))
-                        .withHint("Replace partitions with INSERT OVERWRITE, or use ALTER TABLE ... DROP PARTITION.");
+                        .withHint(
+                                "To remove whole partitions, use ALTER TABLE ... DROP PARTITION. To change other rows, write the rows to keep into a new table with CREATE TABLE AS, and rename it.");
             case "comment", "do", "listen", "notify", "lock", "refresh", "reindex", "cluster", "checkpoint" ->
                 throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
             default -> throw tokens.createSyntaxError();

@@ -70,8 +70,8 @@ final class TypeParser {
             case "time", "timestamp" -> parseTimeZoneClause(tokens) ? keyword + "tz" : keyword;
             default -> name;
         };
-        List<String> fields = keyword.equals("interval") && !isInConstant ? parseIntervalFields(tokens) : List.of();
-        return new TypeName(catalogName, modifiers, fields, false, position);
+        TypeName type = new TypeName(catalogName, modifiers, List.of(), false, position);
+        return keyword.equals("interval") && !isInConstant ? parseIntervalFields(tokens, type) : type;
     }
 
     private static String parseName(TokenStream tokens) {
@@ -105,11 +105,11 @@ final class TypeParser {
         return !tokens.acceptSequence("without", "time", "zone") && tokens.acceptSequence("with", "time", "zone");
     }
 
-    /** Parses DAY, or DAY TO HOUR, or nothing. */
-    static List<String> parseIntervalFields(TokenStream tokens) {
+    /** Returns type with the field range that follows, such as DAY or MINUTE TO SECOND(2), if there is one. */
+    static TypeName parseIntervalFields(TokenStream tokens, TypeName type) {
         String first = tokens.acceptAny("year", "month", "day", "hour", "minute", "second");
         if (first == null) {
-            return List.of();
+            return type;
         }
         List<String> fields = List.of(first);
         if (tokens.acceptToken("to")) {
@@ -122,9 +122,8 @@ final class TypeParser {
             };
             fields = List.of(first, last);
         }
-        if (fields.getLast().equals("second")) {
-            tokens.rejectFeature("a precision of SECOND in an interval", "(");
-        }
-        return fields;
+        boolean hasPrecision = fields.getLast().equals("second") && tokens.isAt("(");
+        return new TypeName(
+                type.name(), hasPrecision ? parseModifiers(tokens) : type.modifiers(), fields, false, type.position());
     }
 }

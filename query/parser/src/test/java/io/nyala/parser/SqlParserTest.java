@@ -92,7 +92,7 @@ class SqlParserTest {
         assertThat(parseStatement("SET LOCAL search_path TO \"$user\", public"))
                 .isEqualTo(new Statement.SetVariable("search_path", List.of("$user", "public"), true));
         assertThat(parseStatement("SET TIME ZONE INTERVAL '-08:00' HOUR TO MINUTE"))
-                .isEqualTo(new Statement.SetVariable("timezone", List.of("<-08:00>+08:00"), false));
+                .isEqualTo(new Statement.SetVariable("timezone", List.of("<-08>+08"), false));
         assertThat(parseStatement("SHOW TRANSACTION ISOLATION LEVEL"))
                 .isEqualTo(new Statement.ShowVariable("transaction_isolation"));
         assertThat(parseStatement(

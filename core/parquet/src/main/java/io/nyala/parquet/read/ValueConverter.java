@@ -82,7 +82,7 @@ final class ValueConverter {
         }
         boolean isSourceText = from == TypeKind.TEXT || from == TypeKind.JSON || from == TypeKind.BYTEA;
         boolean isTargetText = to.isCharacter() || to == TypeKind.INTERNAL_CHAR || to == TypeKind.JSON;
-        if (isSourceText && to == TypeKind.CHAR) {
+        if (isSourceText && to == TypeKind.CHAR && target.precision() > 0) {
             return ValueConverter::trimTrailingSpaces;
         }
         return isSourceText && (isTargetText || to == TypeKind.BYTEA) ? IDENTITY : null;

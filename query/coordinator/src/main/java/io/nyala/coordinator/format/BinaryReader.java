@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.TextFormat;
+import io.nyala.function.text.InternalChars;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Interval;
 import java.nio.BufferUnderflowException;
@@ -65,7 +66,8 @@ final class BinaryReader {
             }
             case UUID -> new UUID(input.getLong(), input.getLong()).toString();
             case ARRAY -> readArray(type, input);
-            case TEXT, VARCHAR, CHAR, JSON, UNKNOWN, NAME, INTERNAL_CHAR -> parseText(type, readText(input));
+            case TEXT, VARCHAR, CHAR, JSON, UNKNOWN, NAME -> parseText(type, readText(input));
+            case INTERNAL_CHAR -> InternalChars.fromByte(input.get());
             case JSONB -> {
                 if (input.get() != BinaryWriter.JSONB_VERSION) {
                     throw createFormatError(type);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.nyala.coordinator.format.ValueFormat.ValueWriter;
+import io.nyala.function.text.InternalChars;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
@@ -35,6 +36,7 @@ final class BinaryWriter {
         if (vector instanceof BytesVector bytes
                 && type.kind() != TypeKind.UUID
                 && type.kind() != TypeKind.CHAR
+                && type.kind() != TypeKind.INTERNAL_CHAR
                 && type.kind() != TypeKind.JSONB) {
             return createBytesWriter(bytes);
         }
@@ -84,6 +86,7 @@ final class BinaryWriter {
             case CHAR ->
                 output.writeText(text
                         + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length()))));
+            case INTERNAL_CHAR -> output.writeByte(InternalChars.toByte(text));
             case JSONB -> {
                 output.writeByte(JSONB_VERSION);
                 output.writeText(text);

@@ -70,8 +70,10 @@ final class SettingValues {
         // A plain number counts hours east of UTC, whereas the offset in a zone name counts hours west.
         if (text.matches("[+-]?\\d{1,2}(\\.\\d{1,2})?")) {
             long minutes = Math.round(Double.parseDouble(text) * 60);
-            String offset = "%02d:%02d".formatted(Math.abs(minutes) / 60, Math.abs(minutes) % 60);
-            return parseTimeZone(name, (minutes < 0 ? "UTC+" : "UTC-") + offset);
+            String offset = "%02d:%02d"
+                    .formatted(Math.abs(minutes) / 60, Math.abs(minutes) % 60)
+                    .replace(":00", "");
+            return parseTimeZone(name, (minutes < 0 ? "<-%1$s>+%1$s" : "<+%1$s>-%1$s").formatted(offset));
         }
         String zoneId = TextFormat.parseZone(text).getId();
         return zoneId.equalsIgnoreCase(text) ? zoneId : text.toUpperCase(Locale.ROOT);

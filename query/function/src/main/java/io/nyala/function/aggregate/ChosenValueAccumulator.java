@@ -1,6 +1,7 @@
 package io.nyala.function.aggregate;
 
 import io.nyala.function.EvaluationContext;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.function.kernel.EvaluationBudget;
 import io.nyala.vector.DataType;
@@ -45,7 +46,8 @@ public final class ChosenValueAccumulator extends StrictAccumulator {
     @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
         FlatVector values = arguments[0];
-        FlatVector storedValues = entries.build();
+        FlatVector keys = Padding.removeVectorPadding(values, type);
+        FlatVector storedKeys = Padding.removeVectorPadding(entries.build(), type);
         // A group whose value is in this batch has the index ~row until the end of the batch.
         int[] changedGroups = new int[rowCount];
         int changedCount = 0;
@@ -56,9 +58,9 @@ public final class ChosenValueAccumulator extends StrictAccumulator {
                     || (direction != 0
                             && direction
                                             * ComparisonKernels.compareRows(
-                                                    values,
+                                                    keys,
                                                     row,
-                                                    entry < 0 ? values : storedValues,
+                                                    entry < 0 ? keys : storedKeys,
                                                     entry < 0 ? ~entry : entry)
                                     >= 0)) {
                 changedGroups[changedCount] = group;

@@ -75,7 +75,13 @@ public final class CastKernels {
             return PrimitiveKernels.mapLongs(
                     ValueCasts.getDateTimeConversion(source.kind(), target.kind(), TimeZone.of(context.zone())));
         }
-        if (source.kind().isCharacter() && target.kind() == TypeKind.VARCHAR) {
+        if (source.kind() == TypeKind.CHAR && target.equals(DataType.TEXT)) {
+            return (arguments, _) -> Padding.removeVectorPadding(arguments[0], source);
+        }
+        if (source.kind().isCharacter() && target.equals(DataType.of(TypeKind.CHAR))) {
+            return (arguments, _) -> ColumnText.formatVector(source, arguments[0], context);
+        }
+        if (source.kind().isCharacter() && !Padding.holdsPadding(source) && target.kind() == TypeKind.VARCHAR) {
             return (arguments, rowCount) -> getMaxLength((BytesVector) arguments[0], rowCount) <= target.precision()
                     ? arguments[0]
                     : boxedKernel.evaluateRows(arguments, rowCount);

@@ -34,6 +34,9 @@ public final class CastRules {
         if (source.equals(target)) {
             return true;
         }
+        if (Padding.holdsPadding(source) || Padding.holdsPadding(target)) {
+            return false;
+        }
         if (source.kind().isCharacter() || source.kind() == TypeKind.UNKNOWN) {
             boolean fitsLength =
                     target.precision() == 0 || (source.precision() > 0 && source.precision() <= target.precision());
@@ -71,7 +74,9 @@ public final class CastRules {
 
     public static boolean canFail(DataType source, DataType target) {
         boolean isToFloat = Decimals.isFixedPoint(source) && target.kind().isFloatingPoint();
-        return !(isRelabeling(source, target) || isLossless(source, target) || isToFloat);
+        boolean isToUnlimitedText =
+                source.kind().isCharacter() && target.kind().isCharacter() && target.precision() == 0;
+        return !(isRelabeling(source, target) || isToUnlimitedText || isLossless(source, target) || isToFloat);
     }
 
     /** Whether the cast converts between an object's name and its identifier. */

@@ -2,6 +2,7 @@ package io.nyala.function.cast;
 
 import static io.nyala.common.SqlState.CANNOT_COERCE;
 import static io.nyala.common.SqlState.UNDEFINED_FUNCTION;
+import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.CoercionContext;
@@ -10,6 +11,7 @@ import io.nyala.function.SessionFunctions;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.InList;
 import io.nyala.function.expression.Expression.Literal;
@@ -82,9 +84,19 @@ public final class Coercions {
                     .withHint(
                             "No operator matches the given name and argument types. You might need to add explicit type casts.");
         }
+        if (type.kind() == TypeKind.CHAR
+                && left.type().kind() == right.type().kind()
+                && !left.type().equals(right.type())
+                && !(left instanceof Literal)
+                && !(right instanceof Literal)) {
+            // Equal values of different lengths differ in their padding, so the optimizer must not exchange the
+            // operands.
+            type = DataType.TEXT;
+        }
         return new Comparison(operator, coerceOperand(left, type), coerceOperand(right, type));
     }
 
+    /** The candidates are converted to the common type of all operands, and then compared with operand by one operator. */
     public static Expression buildInList(Expression operand, List<Expression> candidates) {
         List<Expression> expressions = new ArrayList<>(List.of(operand));
         expressions.addAll(candidates);
@@ -96,10 +108,17 @@ public final class Coercions {
             return comparisons.size() == 1 ? comparisons.getFirst() : new Or(comparisons);
         }
         CommonTypes.rejectJsonbComparison(type);
+        DataType operatorType = operand.type().kind() == TypeKind.UNKNOWN
+                ? type
+                : requireNonNull(CommonTypes.findComparisonType(operand, new Column(0, "candidate", type)));
+        boolean isSameKind = operatorType.kind() == type.kind();
         return new InList(
-                coerceOperand(operand, type),
+                coerceOperand(operand, isSameKind ? type : operatorType),
                 candidates.stream()
-                        .map(candidate -> coerceOperand(candidate, type))
+                        .map(candidate -> isSameKind
+                                ? coerceOperand(candidate, type)
+                                : coerceOperand(
+                                        coerceExpression(candidate, type, CoercionContext.IMPLICIT), operatorType))
                         .toList());
     }
 
@@ -121,9 +140,10 @@ public final class Coercions {
 
     /** Adds no cast to an operand that differs from type only in its maximum length or precision. */
     private static Expression coerceOperand(Expression operand, DataType type) {
-        return operand.type().kind() == type.kind() && CastRules.isRelabeling(operand.type(), type)
-                ? operand
-                : coerceExpression(operand, type, CoercionContext.IMPLICIT);
+        boolean isComparable = operand.type().kind() == type.kind()
+                && (type.kind() == TypeKind.CHAR || CastRules.isRelabeling(operand.type(), type));
+        return Padding.removePadding(
+                isComparable ? operand : coerceExpression(operand, type, CoercionContext.IMPLICIT));
     }
 
     private static boolean canConvertEarly(Literal literal, DataType target) {

@@ -12,6 +12,7 @@ import io.nyala.function.datetime.Timestamps;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Floats;
 import io.nyala.function.number.Integers;
+import io.nyala.function.text.InternalChars;
 import io.nyala.function.text.JsonText;
 import io.nyala.function.text.JsonbText;
 import io.nyala.function.text.Utf8;
@@ -37,11 +38,15 @@ public final class ValueCasts {
             return value;
         }
         if (target.kind().isCharacter()) {
-            boolean keepsText = value instanceof String || (value instanceof Boolean && target.kind() != TypeKind.NAME);
-            return applyLength(
-                    keepsText ? value.toString() : ValueText.formatValue(source, value, context),
-                    target,
-                    truncatesText);
+            String text;
+            if (source.kind() == TypeKind.CHAR && target.kind() != TypeKind.CHAR) {
+                text = Padding.stripTrailingSpaces((String) value);
+            } else {
+                text = value instanceof Boolean && target.kind() != TypeKind.NAME
+                        ? value.toString()
+                        : ValueText.formatValue(source, value, context);
+            }
+            return applyLength(text, target, truncatesText);
         }
         if (source.kind().isCharacter() || source.kind() == TypeKind.UNKNOWN) {
             return ValueText.parseValue(target, ValueText.formatValue(source, value, context), truncatesText, context);
@@ -91,12 +96,12 @@ public final class ValueCasts {
         int maxLength = type.precision();
         if (maxLength > 0 && text.length() > maxLength && text.codePointCount(0, text.length()) > maxLength) {
             int end = text.offsetByCodePoints(0, maxLength);
-            if (!truncatesText && stripTrailingSpaces(text).length() > end) {
+            if (!truncatesText && Padding.stripTrailingSpaces(text).length() > end) {
                 throw new NyalaException(STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
             }
             result = text.substring(0, end);
         }
-        return type.kind() == TypeKind.CHAR ? stripTrailingSpaces(result) : result;
+        return type.kind() == TypeKind.CHAR && maxLength > 0 ? Padding.stripTrailingSpaces(result) : result;
     }
 
     /** Returns the cast between two different kinds among DATE, TIMESTAMP and TIMESTAMPTZ, or from those to TIME. */
@@ -115,18 +120,10 @@ public final class ValueCasts {
         };
     }
 
-    private static String stripTrailingSpaces(String text) {
-        int end = text.length();
-        while (end > 0 && text.charAt(end - 1) == ' ') {
-            end--;
-        }
-        return text.substring(0, end);
-    }
-
     private static long castToInteger(Object value, TypeKind source, TypeKind target) {
         return switch (value) {
             case Boolean flag -> flag ? 1 : 0;
-            case String text -> text.isEmpty() ? 0 : text.charAt(0);
+            case String text -> InternalChars.toByte(text);
             case Double number -> Integers.roundDouble(number, target);
             case BigDecimal number -> Integers.roundNumeric(number, target);
             case Long number
@@ -150,10 +147,10 @@ public final class ValueCasts {
     }
 
     private static String castToInternalChar(long value) {
-        if (value < 0 || value > Byte.MAX_VALUE) {
+        if (value != (byte) value) {
             throw new NyalaException(NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range");
         }
-        return value == 0 ? "" : Character.toString((int) value);
+        return InternalChars.fromByte((byte) value);
     }
 
     private static long castToOid(long value, TypeKind source) {

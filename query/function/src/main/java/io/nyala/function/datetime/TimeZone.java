@@ -2,15 +2,19 @@ package io.nyala.function.datetime;
 
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
+import static java.util.Objects.requireNonNullElse;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
+import java.util.Collections;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between UTC and local time with a table of a zone's transitions from 1970 to 2106. Immutable. */
 public final class TimeZone {
@@ -24,7 +28,12 @@ public final class TimeZone {
     private static final long TABLE_SECONDS = (long) BUCKET_COUNT << BUCKET_SHIFT;
 
     private final ZoneId id;
-    private final ZoneRules rules;
+    /** Null for a fixed offset. */
+    private final @Nullable ZoneHistory history;
+    /** Empty unless this zone is an abbreviation such as MSK: its offsets, by the start of each period that used it. */
+    private final NavigableMap<Long, Integer> abbreviationOffsets;
+
+    private final Map<String, TimeZone> zonesByAbbreviation = new ConcurrentHashMap<>();
     private final boolean isFixed;
     /** offsets[i] applies before periodEnds[i], in seconds since 1970 UTC. */
     private final int[] offsets;
@@ -34,15 +43,20 @@ public final class TimeZone {
     private boolean hasSkippedDay;
 
     private TimeZone(ZoneId id) {
+        this(id, Collections.emptyNavigableMap());
+    }
+
+    private TimeZone(ZoneId id, NavigableMap<Long, Integer> abbreviationOffsets) {
         this.id = id;
-        rules = id.getRules();
-        isFixed = rules.isFixedOffset();
+        this.abbreviationOffsets = abbreviationOffsets;
+        isFixed = id.getRules().isFixedOffset();
+        history = isFixed ? null : new ZoneHistory(id.getId());
         LongArrayList ends = new LongArrayList();
-        for (ZoneOffsetTransition transition = rules.nextTransition(Instant.EPOCH);
-                transition != null && transition.toEpochSecond() < TABLE_SECONDS;
-                transition = rules.nextTransition(transition.getInstant())) {
-            ends.add(transition.toEpochSecond());
-            hasSkippedDay |= transition.getDuration().toDays() > 0;
+        if (history != null) {
+            for (long end = history.findNextTransition(0); end < TABLE_SECONDS; end = history.findNextTransition(end)) {
+                ends.add(end);
+                hasSkippedDay |= lookUpOffset(end) - lookUpOffset(end - 1) >= MICROS_PER_DAY / MICROS_PER_SECOND;
+            }
         }
         ends.add(TABLE_SECONDS);
         periodEnds = ends.toLongArray();
@@ -64,6 +78,41 @@ public final class TimeZone {
 
     public ZoneId getId() {
         return id;
+    }
+
+    /** Returns the zone that abbreviation, in upper case, denotes. It is this zone if no period used abbreviation. */
+    TimeZone restrictToAbbreviation(String abbreviation) {
+        ZoneHistory regionHistory = history;
+        return regionHistory == null
+                ? this
+                : zonesByAbbreviation.computeIfAbsent(abbreviation, _ -> {
+                    NavigableMap<Long, Integer> namedOffsets = regionHistory.findOffsets(abbreviation);
+                    return namedOffsets.isEmpty() ? this : new TimeZone(id, namedOffsets);
+                });
+    }
+
+    /** Returns the abbreviation at an instant, such as CEST or +03. */
+    public String getAbbreviation(long utcMicros) {
+        if (history != null) {
+            return history.getAbbreviation(Math.floorDiv(utcMicros, MICROS_PER_SECOND));
+        }
+        String name = id.getId();
+        if (name.matches("Z|.*(UTC|UCT|Universal|Zulu).*")) {
+            return "UTC";
+        }
+        if (name.startsWith(ZoneNames.UNNAMED_PREFIX)) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "the template pattern TZ is not supported for this fixed-offset time zone")
+                    .withHint("Use the pattern OF, or set the time zone to a region.");
+        }
+        boolean isGreenwich = name.startsWith("GMT") || offsets[0] == 0;
+        return isGreenwich ? "GMT" : formatOffset(offsets[0]);
+    }
+
+    /** Formats seconds east of UTC as +03 or -09:30. */
+    static String formatOffset(int offsetSeconds) {
+        return ZoneOffset.ofTotalSeconds(offsetSeconds).getId().replaceFirst(":00$", "");
     }
 
     /** Whether some date since 1970 does not exist in this zone, so that two dates start at the same instant. */
@@ -89,6 +138,10 @@ public final class TimeZone {
 
     /** A skipped local time takes the offset before the transition, and a repeated one the offset after it. */
     public long toUtc(long localMicros) {
+        if (!abbreviationOffsets.isEmpty()) {
+            return Timestamps.checkTimestamp(
+                    localMicros - getOffsetSeconds(of(id).toUtc(localMicros)) * MICROS_PER_SECOND);
+        }
         int laterOffset = getOffsetSeconds(localMicros + MICROS_PER_DAY);
         boolean isLaterValid = getOffsetSeconds(localMicros - laterOffset * MICROS_PER_SECOND) == laterOffset;
         int offset = isLaterValid ? laterOffset : getOffsetSeconds(localMicros - MICROS_PER_DAY);
@@ -104,6 +157,12 @@ public final class TimeZone {
     }
 
     private int lookUpOffset(long seconds) {
-        return rules.getOffset(Instant.ofEpochSecond(seconds)).getTotalSeconds();
+        if (!abbreviationOffsets.isEmpty()) {
+            return requireNonNullElse(abbreviationOffsets.floorEntry(seconds), abbreviationOffsets.firstEntry())
+                    .getValue();
+        }
+        return history == null
+                ? id.getRules().getOffset(Instant.EPOCH).getTotalSeconds()
+                : history.getOffsetSeconds(seconds);
     }
 }

@@ -15,6 +15,9 @@ public final class Timestamps {
     /** Julian day 0, 4714-11-24 BC, which is the earliest date. */
     public static final long MIN_DAYS = -2_440_588;
 
+    /** The origin of PostgreSQL's timestamps, which affects how it rounds them. */
+    public static final long YEAR_2000_MICROS = CivilDate.countDays(2000, 1, 1) * MICROS_PER_DAY;
+
     private static final long MAX_DATE_DAYS = CivilDate.countDays(5_874_897, 12, 31);
     private static final long MAX_TIMESTAMP_DAYS = CivilDate.countDays(294_246, 12, 31);
 
@@ -72,8 +75,7 @@ public final class Timestamps {
 
     /** Rounds to 0 to 6 decimals of a second. As in PostgreSQL, a half rounds away from the start of the year 2000. */
     public static long roundSeconds(long timestamp, long decimalCount) {
-        long origin = CivilDate.countDays(2000, 1, 1) * MICROS_PER_DAY;
-        return addMicros(origin, Intervals.roundSeconds(timestamp - origin, decimalCount));
+        return addMicros(YEAR_2000_MICROS, Intervals.roundSeconds(timestamp - YEAR_2000_MICROS, decimalCount));
     }
 
     public static long countElapsedMicros(long end, long start) {

@@ -31,6 +31,7 @@ final class ApproximateAggregates {
                 .declare(
                         "approx_count_distinct(any) int8",
                         "The number of distinct values, with a standard error of 0.8% (HyperLogLog).")
+                .markComparing()
                 .bindAggregate(types -> SketchAccumulator.createFunction(
                         DataType.BIGINT, () -> new DistinctCountSketch(types.getFirst())));
         FUNCTIONS

@@ -5,6 +5,7 @@ import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
 import static io.nyala.common.SqlState.NULL_VALUE_NOT_ALLOWED;
 
 import io.nyala.common.NyalaException;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.EvaluationBudget;
 import io.nyala.function.kernel.Row;
@@ -142,14 +143,14 @@ final class ArrayFunctions {
                         "array_remove(T[], T) T[]",
                         "Removes the elements that are not distinct from the value.",
                         row -> row.getList(0).stream()
-                                .filter(element -> !areSame(element, row.findValue(1)))
+                                .filter(element -> !isSearchedValue(element, row))
                                 .toList())
                 .markComparing();
         declareOnArray(
                         "array_replace(T[], T, T) T[]",
                         "Replaces the elements that are not distinct from the second argument by the third.",
                         row -> row.getList(0).stream()
-                                .map(element -> areSame(element, row.findValue(1)) ? row.findValue(2) : element)
+                                .map(element -> isSearchedValue(element, row) ? row.findValue(2) : element)
                                 .toList())
                 .markComparing();
         FUNCTIONS
@@ -307,15 +308,17 @@ final class ArrayFunctions {
         return row.getInt(1, 1) == 1 && !row.getList(0).isEmpty();
     }
 
-    private static boolean areSame(@Nullable Object left, @Nullable Object right) {
-        return Values.compareValues(left, right) == 0;
+    /** Whether element is not distinct from the second argument. */
+    private static boolean isSearchedValue(@Nullable Object element, Row row) {
+        DataType type = row.getType(1);
+        return Values.compareValues(Padding.removePadding(element, type), Padding.removePadding(row.findValue(1), type))
+                == 0;
     }
 
     private static Stream<Long> findPositions(Row row) {
         List<?> elements = row.getList(0);
-        Object value = row.findValue(1);
         return IntStream.range(0, elements.size())
-                .filter(index -> areSame(elements.get(index), value))
+                .filter(index -> isSearchedValue(elements.get(index), row))
                 .mapToObj(index -> index + 1L);
     }
 

@@ -6,6 +6,7 @@ import io.nyala.function.CoercionContext;
 import io.nyala.function.TypeCoercion;
 import io.nyala.function.cast.Coercions;
 import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.cast.TypeCategory;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
@@ -86,6 +87,7 @@ final class ConditionalFunctions {
         TypeKind kind = value.type().kind();
         TypeKind comparedKind = equality.left().type().kind();
         boolean keepsType = kind == comparedKind
+                || (kind == TypeKind.CHAR && other.type().kind() == kind)
                 || kind.isFloatingPoint()
                 || TypeCategory.of(kind) == TypeCategory.DATETIME
                 || (kind.isInteger() && comparedKind.isInteger());
@@ -114,7 +116,12 @@ final class ConditionalFunctions {
             DataType type, ComparisonOperator operator, FlatVector candidates, FlatVector best, int rowCount) {
         int[] winningRows = new int[rowCount];
         int winningCount = ComparisonKernels.selectRows(
-                operator, candidates, best, RowRanges.getSequence(rowCount), rowCount, winningRows);
+                operator,
+                Padding.removeVectorPadding(candidates, type),
+                Padding.removeVectorPadding(best, type),
+                RowRanges.getSequence(rowCount),
+                rowCount,
+                winningRows);
         int[] sourceRows = new int[rowCount];
         for (int row = 0; row < rowCount; row++) {
             sourceRows[row] = best.isNull(row) ? rowCount + row : row;

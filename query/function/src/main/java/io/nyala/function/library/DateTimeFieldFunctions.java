@@ -155,8 +155,9 @@ final class DateTimeFieldFunctions {
     private static ScalarKernel bindTruncation(CallSite site) {
         TypeKind kind = site.getType(1).kind();
         boolean hasZone = site.arguments().size() > 2;
-        Function<@Nullable Object, TimeZone> zoneResolver =
-                name -> name == null ? site.getZone(1) : TimeZone.of(ZoneNames.parseZoneArgument((String) name));
+        Function<@Nullable Object, TimeZone> zoneResolver = name -> name == null
+                ? site.getZone(1)
+                : TimeZone.of(ZoneNames.parseZoneArgument((String) name).getId());
         if (site.findLiteral(0) instanceof String name && (!hasZone || site.findLiteral(2) != null)) {
             return (arguments, rowCount) -> PrimitiveKernels.mapLongs(
                     arguments[1],

@@ -25,7 +25,6 @@ import io.nyala.vector.DataType;
 import io.nyala.vector.Interval;
 import io.nyala.vector.TypeKind;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.function.Function;
@@ -129,18 +128,19 @@ final class DateTimeFunctions {
                 .bindKernel(_ -> PrimitiveKernels.mapDoublesToLongs(DateTimeFunctions::convertEpoch));
     }
 
+    /** As in PostgreSQL, the distance from the year 2000 is scaled and rounded in double precision. */
     private static long convertEpoch(double epochSeconds) {
-        double seconds = Math.floor(epochSeconds);
-        if (!(Math.abs(seconds) * MICROS_PER_SECOND < 0x1p63)) {
-            throw Double.isInfinite(seconds) ? Timestamps.createInfinityError() : Timestamps.createRangeError();
+        double micros = Math.rint(
+                (epochSeconds - Timestamps.YEAR_2000_MICROS / (double) MICROS_PER_SECOND) * MICROS_PER_SECOND);
+        if (!(Math.abs(micros) < 0x1p63)) {
+            throw Double.isInfinite(epochSeconds) ? Timestamps.createInfinityError() : Timestamps.createRangeError();
         }
-        return Timestamps.checkTimestamp(((long) seconds) * MICROS_PER_SECOND
-                + Intervals.roundMicros((epochSeconds - seconds) * MICROS_PER_SECOND));
+        return Timestamps.addMicros(Timestamps.YEAR_2000_MICROS, (long) micros);
     }
 
     private static ScalarKernel bindZoneConversion(CallSite site) {
         Function<String, LongUnaryOperator> converterFactory = name -> {
-            TimeZone zone = TimeZone.of(ZoneNames.parseZoneArgument(name));
+            TimeZone zone = ZoneNames.parseZoneArgument(name);
             return site.resultType().kind() == TypeKind.TIMESTAMP
                     ? micros -> Timestamps.checkTimestamp(zone.toLocal(micros))
                     : zone::toUtc;
@@ -171,11 +171,10 @@ final class DateTimeFunctions {
             throw new NyalaException(
                     INVALID_PARAMETER_VALUE, "numeric time zone \"" + name + "\" must start with - or +");
         }
-        ZoneId zone = ZoneNames.parseZoneArgument(name);
-        return TimeZone.of(
-                name.startsWith("+") || name.startsWith("-")
-                        ? ZoneOffset.ofTotalSeconds(-((ZoneOffset) zone).getTotalSeconds())
-                        : zone);
+        TimeZone zone = ZoneNames.parseZoneArgument(name);
+        return name.startsWith("+") || name.startsWith("-")
+                ? TimeZone.of(ZoneOffset.ofTotalSeconds(-zone.getOffsetSeconds(0)))
+                : zone;
     }
 
     private static long buildTimestamp(Row row) {

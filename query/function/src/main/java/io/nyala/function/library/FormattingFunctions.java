@@ -4,7 +4,6 @@ import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.kernel.Row;
-import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.template.DateFormatter;
@@ -90,15 +89,10 @@ final class FormattingFunctions {
 
     private static String formatNumber(Row row) {
         return switch (row.getValue(0)) {
-            case Double value when !Double.isFinite(value) -> throw Decimals.createNonFiniteError();
             case Double value ->
-                getNumberTemplate(row)
-                        .formatNumber(
-                                new BigDecimal(value),
-                                Math.copySign(1, value) < 0,
-                                row.getType(0).kind() == TypeKind.REAL ? 6 : 15);
-            case Long value -> getNumberTemplate(row).formatNumber(BigDecimal.valueOf(value), false, Integer.MAX_VALUE);
-            default -> getNumberTemplate(row).formatNumber(row.getNumeric(0), false, Integer.MAX_VALUE);
+                getNumberTemplate(row).formatFloat(value, row.getType(0).kind() == TypeKind.REAL);
+            case Long value -> getNumberTemplate(row).formatExact(BigDecimal.valueOf(value));
+            default -> getNumberTemplate(row).formatExact(row.getNumeric(0));
         };
     }
 

@@ -18,7 +18,7 @@ public enum FunctionFamily {
             tanh asinh acosh atanh"""),
     CONDITIONAL("Conditional", "coalesce nullif greatest least num_nulls num_nonnulls $not_null_violation"),
     STRING("Strings", """
-            || $concat $pad length char_length character_length octet_length bit_length lower upper substring substr \
+            || $concat $pad $unpad length char_length character_length octet_length bit_length lower upper substring substr \
             left right btrim ltrim rtrim position strpos starts_with ^@ replace split_part"""),
     TEXT("Building and splitting strings", """
             concat concat_ws repeat lpad rpad reverse initcap translate overlay ascii chr to_hex quote_ident \

@@ -60,10 +60,9 @@ final class LikeFunctions {
 
     /** Converts character(n) to text with its trailing spaces, which pattern matching does not ignore. */
     static Expression restorePadding(Expression value) {
-        Expression text = Coercions.coerceExpression(value, DataType.TEXT, CoercionContext.IMPLICIT);
-        return value.type().kind() == TypeKind.CHAR && value.type().precision() > 0
+        return value.type().kind() == TypeKind.CHAR
                 ? new Call("$pad", List.of(value), DataType.TEXT)
-                : text;
+                : Coercions.coerceExpression(value, DataType.TEXT, CoercionContext.IMPLICIT);
     }
 
     private static Expression buildCaseInsensitiveLike(List<Expression> arguments) {

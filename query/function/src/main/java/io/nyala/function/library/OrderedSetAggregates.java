@@ -7,6 +7,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.aggregate.CollectingAccumulator.Definition;
 import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.datetime.Intervals;
 import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.function.kernel.Vectors;
@@ -60,7 +61,9 @@ final class OrderedSetAggregates {
                         (columns, parameters, _) -> columns[0] instanceof BytesVector bytes
                                 ? bytes.getValue(
                                         types.getFirst(),
-                                        findModeRow(bytes, parameters.getFirst().equals(true)))
+                                        findModeRow(
+                                                (BytesVector) Padding.removeVectorPadding(bytes, types.getFirst()),
+                                                parameters.getFirst().equals(true)))
                                 : findMode(sortValues(columns[0], types.getFirst(), parameters))));
     }
 
@@ -113,7 +116,8 @@ final class OrderedSetAggregates {
             Arrays.sort(doubles.values());
         } else {
             int[] rows = IntStream.range(0, values.size()).toArray();
-            IntArrays.mergeSort(rows, (left, right) -> ComparisonKernels.compareRows(values, left, values, right));
+            FlatVector keys = Padding.removeVectorPadding(values, type);
+            IntArrays.mergeSort(rows, (left, right) -> ComparisonKernels.compareRows(keys, left, keys, right));
             sortedValues = values.gatherRows(rows, rows.length);
         }
         return new SortedValues(sortedValues, type, parameters.getFirst().equals(true));
@@ -144,8 +148,9 @@ final class OrderedSetAggregates {
         int modeStart = 0;
         int modeLength = 0;
         for (int start = 0, end = 0; start < values.getCount(); start = end) {
-            Object value = values.getValue(start);
-            while (end < values.getCount() && Values.compareValues(value, values.getValue(end)) == 0) {
+            Object key = Padding.removePadding(values.getValue(start), values.type());
+            while (end < values.getCount()
+                    && Values.compareValues(key, Padding.removePadding(values.getValue(end), values.type())) == 0) {
                 end++;
             }
             if (end - start > modeLength) {

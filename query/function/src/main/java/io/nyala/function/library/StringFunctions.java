@@ -2,12 +2,14 @@ package io.nyala.function.library;
 
 import io.nyala.function.CoercionContext;
 import io.nyala.function.cast.Coercions;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.kernel.SliceKernels;
 import io.nyala.function.kernel.StringKernels;
 import io.nyala.function.registry.Declarations;
+import io.nyala.function.text.ColumnText;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
 import java.util.List;
@@ -34,7 +36,13 @@ final class StringFunctions {
                 .declare("$pad(bpchar) text", "The text with its trailing spaces.")
                 .markInternal()
                 .markInfallible()
-                .evaluateRows(row -> row.formatValue(0));
+                .bindKernel(site ->
+                        (arguments, _) -> ColumnText.formatVector(site.getType(0), arguments[0], site.context()));
+        FUNCTIONS
+                .declare("$unpad(T) T", "The value without the trailing spaces of its bpchar parts.")
+                .markInternal()
+                .markInfallible()
+                .bindKernel(site -> (arguments, _) -> Padding.removeVectorPadding(arguments[0], site.resultType()));
         declareMeasures();
         declareSlices();
         FUNCTIONS

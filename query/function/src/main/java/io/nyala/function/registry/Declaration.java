@@ -6,6 +6,7 @@ import io.nyala.function.AggregateFunction;
 import io.nyala.function.FunctionKind;
 import io.nyala.function.SetFunction;
 import io.nyala.function.cast.CommonTypes;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.kernel.CallSite;
@@ -59,7 +60,10 @@ public final class Declaration {
         return this;
     }
 
-    /** The function compares its arguments or their elements, so their types must allow that. */
+    /**
+     * The function compares its arguments or their elements, so their types must allow that. If it can return them, it must
+     * ignore the padding of bpchar itself.
+     */
     public Declaration markComparing() {
         comparesArguments = true;
         return this;
@@ -170,9 +174,13 @@ public final class Declaration {
     }
 
     /** Builds the call from coerced arguments. declaredType is the result type that the signature gives. */
-    Expression buildCall(String name, List<Expression> arguments, DataType declaredType) {
+    Expression buildCall(String name, List<Expression> coercedArguments, DataType declaredType) {
+        List<Expression> arguments = coercedArguments;
         if (comparesArguments) {
             arguments.forEach(argument -> CommonTypes.rejectJsonbComparison(argument.type()));
+            if (rewriter == null && !Padding.holdsPadding(declaredType)) {
+                arguments = arguments.stream().map(Padding::removePadding).toList();
+            }
         }
         if (rewriter != null) {
             return rewriter.apply(arguments);

@@ -12,7 +12,6 @@ import io.nyala.function.datetime.CivilDate;
 import io.nyala.function.datetime.FieldExtraction;
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.datetime.Timestamps;
-import io.nyala.function.datetime.ZoneNames;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.template.DateTemplate.Element;
 import io.nyala.vector.Interval;
@@ -108,7 +107,7 @@ public final class DateFormatter {
         switch (element.keyword()) {
             case "YYYY" -> appendNumber(element, year, 4);
             case "YYY", "YY", "Y" -> appendLastDigits(element, year);
-            case "Y,YYY" -> appendDigits(element, year / 1000 + "," + padDigits(year % 1000, 3));
+            case "Y,YYY" -> appendDigits(element, year / 1000 + "," + padDigits(year % 1000, year % 1000 < 0 ? 2 : 3));
             case "CC" ->
                 appendNumber(element, isInterval ? year / 100 : FieldExtraction.getPeriodNumber(date.year(), 100), 2);
             case "MM" -> appendNumber(element, date.month(), 2);
@@ -123,9 +122,12 @@ public final class DateFormatter {
 
     private void appendCalendarField(Element element) {
         int dayOfWeek = CivilDate.getIsoDayOfWeek(days);
-        int offsetMinutes = zone == null ? 0 : zone.getOffsetSeconds(instantMicros) / 60;
-        String offsetHours =
-                (offsetMinutes < 0 ? "-" : "+") + padDigits(Math.abs(offsetMinutes) / 60, element.isFilled() ? 2 : 0);
+        int offsetSeconds = zone == null ? 0 : zone.getOffsetSeconds(instantMicros);
+        int offsetMinutes = offsetSeconds / 60;
+        String offsetHours = (offsetSeconds < 0 ? "-" : "+")
+                + padDigits(
+                        Math.abs(offsetMinutes) / 60,
+                        element.isFilled() || element.keyword().equals("TZH") ? 2 : 0);
         switch (element.keyword()) {
             case "AD", "BC" -> output.append(element.applyCase(date.year() > 0 ? "Ad" : "Bc"));
             case "A.D.", "B.C." -> output.append(element.applyCase(date.year() > 0 ? "A.d." : "B.c."));
@@ -150,9 +152,11 @@ public final class DateFormatter {
             case "TZM" -> output.append(padDigits(Math.abs(offsetMinutes) % 60, 2));
             case "OF" ->
                 output.append(offsetHours)
-                        .append(offsetMinutes % 60 == 0 ? "" : ":" + padDigits(Math.abs(offsetMinutes) % 60, 2));
-            default ->
-                output.append(zone == null ? "" : element.applyCase(ZoneNames.getAbbreviation(zone, instantMicros)));
+                        .append(offsetSeconds % 3600 == 0 ? "" : ":" + padDigits(Math.abs(offsetMinutes) % 60, 2));
+            default -> {
+                String name = zone == null ? "" : zone.getAbbreviation(instantMicros);
+                output.append(element.text().equals("TZ") ? name : element.applyCase(name));
+            }
         }
     }
 

@@ -82,7 +82,10 @@ public final class DateScanner {
                         element,
                         elementIndex + 1 < elements.size()
                                 && elements.get(elementIndex + 1).startsWithDigit());
-                index = Math.min(text.length(), index + element.ordinalSuffix().length());
+                if (element.startsWithDigit() && !element.keyword().equals("TZM")) {
+                    index = Math.min(
+                            text.length(), index + element.ordinalSuffix().length());
+                }
                 skippedCount = 0;
                 skipSpaces();
             }
@@ -94,6 +97,12 @@ public final class DateScanner {
     public long getDate() {
         getTimeMicros();
         if (hasField(Field.JULIAN_DAY)) {
+            checkFormat(
+                    !hasField(Field.WEEK)
+                            && !hasField(Field.ISO_WEEK)
+                            && !hasField(Field.WEEK_OF_MONTH)
+                            && !hasField(Field.DAY_OF_YEAR),
+                    "a template must not mix J with a week or a day of the year");
             return Timestamps.checkDate(getField(Field.JULIAN_DAY, 0) + Timestamps.MIN_DAYS);
         }
         int namedYear = getField(hasIsoField ? Field.ISO_YEAR : Field.YEAR, 0) * (getField(Field.ERA, 0) == 1 ? -1 : 1);

@@ -82,8 +82,9 @@ public record DateTemplate(List<Element> elements) {
         checkLength(template);
         List<Element> elements = new ArrayList<>();
         for (int index = 0; index < template.length(); ) {
-            boolean hasPrefix = startsWithKeyword(template, index, "FM") || startsWithKeyword(template, index, "TM");
-            index += hasPrefix ? 2 : 0;
+            boolean hasFillMode = startsWithKeyword(template, index, "FM");
+            boolean isTranslated = startsWithKeyword(template, index, "TM");
+            index += hasFillMode || isTranslated ? 2 : 0;
             String keyword = findKeyword(template, index);
             if (keyword == null) {
                 index = readLiteral(template, index, text -> elements.add(new Element("", text, true, "")));
@@ -91,7 +92,8 @@ public record DateTemplate(List<Element> elements) {
             }
             int end = index + keyword.length();
             String suffix = startsWithKeyword(template, end, "TH") ? template.substring(end, end + 2) : "";
-            elements.add(new Element(keyword, template.substring(index, end), !hasPrefix, suffix));
+            boolean isFilled = !hasFillMode && !(isTranslated && (keyword.equals("MONTH") || keyword.equals("DAY")));
+            elements.add(new Element(keyword, template.substring(index, end), isFilled, suffix));
             index = end + (startsWithKeyword(template, end, "SP") ? 2 : suffix.length());
         }
         return new DateTemplate(List.copyOf(elements));

@@ -27,7 +27,10 @@ public final class ColumnText {
 
     public static BytesVector formatVector(DataType type, Vector vector, EvaluationContext context) {
         FlatVector values = vector.toFlat();
-        if (values instanceof BytesVector bytes && type.kind() != TypeKind.BYTEA && type.kind() != TypeKind.CHAR) {
+        if (values instanceof BytesVector bytes
+                && type.kind() != TypeKind.BYTEA
+                && (type.kind() != TypeKind.CHAR || type.precision() == 0)
+                && type.kind() != TypeKind.INTERNAL_CHAR) {
             return bytes;
         }
         long[] longs = Vectors.findLongs(values);

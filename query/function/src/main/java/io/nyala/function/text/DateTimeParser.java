@@ -15,7 +15,6 @@ import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.datetime.Timestamps;
 import io.nyala.function.datetime.ZoneNames;
 import io.nyala.vector.TypeKind;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
@@ -44,7 +43,7 @@ public final class DateTimeParser {
     private long timeMicros = -1;
     private String meridiem = "";
     private boolean isBeforeCommonEra;
-    private @Nullable ZoneId zone;
+    private @Nullable TimeZone zone;
 
     private DateTimeParser(String text, TypeKind kind, EvaluationContext context) {
         this.originalText = text;
@@ -159,7 +158,7 @@ public final class DateTimeParser {
                     INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
                     "time zone displacement out of range: \"" + originalText + "\"");
         }
-        zone = ZoneOffset.ofTotalSeconds(sign * ((hours * 60 + minutes) * 60 + seconds));
+        zone = TimeZone.of(ZoneOffset.ofTotalSeconds(sign * ((hours * 60 + minutes) * 60 + seconds)));
     }
 
     private int readOffsetField() {
@@ -204,7 +203,7 @@ public final class DateTimeParser {
     private void setInstant(@Nullable Long days, long micros, ZoneOffset offset) {
         specialDays = days;
         timeMicros = micros;
-        zone = offset;
+        zone = TimeZone.of(offset);
     }
 
     /** Reads the name of a month, a day of the week or a zone, of which word is the leading letters. */
@@ -246,7 +245,7 @@ public final class DateTimeParser {
             case DATE -> Timestamps.checkDate(days);
             case TIME -> micros;
             case TIMESTAMP -> Timestamps.addMicros(Timestamps.convertDate(days), micros);
-            default -> TimeZone.of(zone != null ? zone : context.zone()).toUtc(Timestamps.convertDate(days) + micros);
+            default -> (zone != null ? zone : TimeZone.of(context.zone())).toUtc(Timestamps.convertDate(days) + micros);
         };
     }
 

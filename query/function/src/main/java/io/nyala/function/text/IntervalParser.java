@@ -3,90 +3,102 @@ package io.nyala.function.text;
 import static io.nyala.common.SqlState.INTERVAL_FIELD_OVERFLOW;
 import static io.nyala.common.SqlState.INVALID_DATETIME_FORMAT;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
+import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.datetime.DateField;
 import io.nyala.function.datetime.Intervals;
 import io.nyala.vector.Interval;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text input of interval, in PostgreSQL's, the SQL standard's and ISO 8601's formats. */
-final class IntervalParser {
+public final class IntervalParser {
     private static final String NUMBER = "(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
-    /** Groups: sign; three fields of a time; years and months; quantity and unit; the word ago. */
-    private static final Pattern FIELD = Pattern.compile("\\G[\\s,@]*+(?:([+-]?)\\s*+(?:(\\d{1,30}):(" + NUMBER
-            + ")(?::(" + NUMBER + "))?|(\\d{1,30})-(\\d{1,30}+)(?!-)|(" + NUMBER + ")(?![-.\\d])\\s*([a-z]*))|(ago))");
+    private static final Pattern FIELD = Pattern.compile("\\G[\\s,@]*+(?:(?<sign>[+-]?)\\s*+(?:"
+            + "(?<first>\\d{1,30}):(?<second>" + NUMBER + ")(?::(?<third>" + NUMBER + "))?(?![-.:\\d])"
+            + "|(?<years>\\d{1,30})-(?<months>\\d{1,30})(?![-.\\d])"
+            + "|(?<quantity>" + NUMBER + ")(?![-.\\d])\\s*(?<unit>[a-z]*))|(?<ago>ago))");
 
     private static final Pattern ISO_FIELD = Pattern.compile("\\G(T?)(-?" + NUMBER + ")([YMWDHS])");
 
     private final String text;
     private final Set<DateField> usedUnits = EnumSet.noneOf(DateField.class);
-    private BigDecimal months = BigDecimal.ZERO;
-    private BigDecimal days = BigDecimal.ZERO;
-    private BigDecimal micros = BigDecimal.ZERO;
+    private BigInteger months = BigInteger.ZERO;
+    private BigInteger days = BigInteger.ZERO;
+    private BigInteger micros = BigInteger.ZERO;
 
     private IntervalParser(String text) {
         this.text = text;
     }
 
-    static Interval parseInterval(String text) {
+    /** @param fieldRange the fields of the type, such as [day, hour], or none. The result is not truncated to them */
+    public static Interval parseInterval(String text, List<String> fieldRange) {
         IntervalParser parser = new IntervalParser(text);
         boolean isNegated = false;
         if (text.startsWith("P")) {
             parser.readIsoFields();
         } else {
-            isNegated = parser.readFields();
+            isNegated = parser.readFields(fieldRange);
         }
         parser.checkSyntax(!parser.usedUnits.isEmpty());
-        parser.checkRange(parser.micros.toBigInteger().bitLength() < Long.SIZE
-                && parser.days.toBigInteger().bitLength() < Integer.SIZE
-                && parser.months.toBigInteger().bitLength() < Long.SIZE);
+        parser.checkRange(parser.micros.bitLength() < Long.SIZE
+                && parser.days.bitLength() < Integer.SIZE
+                && parser.months.bitLength() < Long.SIZE);
         Interval interval =
                 Intervals.createInterval(parser.months.longValue(), parser.days.longValue(), parser.micros.longValue());
         return isNegated ? Intervals.negateInterval(interval) : interval;
     }
 
-    /** Returns whether the text has the word ago. A number without a unit is days before a time, and seconds otherwise. */
-    private boolean readFields() {
-        String fields = text.strip().toLowerCase(Locale.ROOT);
-        Matcher matcher = FIELD.matcher(fields);
+    /**
+     * Returns whether the text has the word ago. The fields are read from the right, because a number without a unit
+     * counts days before a time or an hour count, and the last field of fieldRange at the end of the text.
+     */
+    private boolean readFields(List<String> fieldRange) {
         boolean isNegated = false;
-        int end = 0;
-        while (matcher.find()) {
-            end = matcher.end();
-            if (matcher.group(9) != null) {
+        DateField impliedUnit = fieldRange.isEmpty() ? DateField.SECOND : DateField.findField(fieldRange.getLast());
+        for (MatchResult field : splitFields().reversed()) {
+            String sign = field.group("sign");
+            if (field.group("ago") != null) {
                 isNegated = true;
-            } else if (matcher.group(2) != null) {
-                boolean hasHours = matcher.group(4) != null || !matcher.group(3).contains(".");
-                checkSyntax(matcher.group(4) == null || !matcher.group(3).contains("."));
-                addTime(
-                        matcher.group(1),
-                        hasHours ? matcher.group(2) : "0",
-                        matcher.group(hasHours ? 3 : 2),
-                        hasHours ? matcher.group(4) : matcher.group(3));
-            } else if (matcher.group(5) != null) {
-                checkRange(new BigDecimal(matcher.group(6)).doubleValue() < 12);
-                addQuantity(matcher.group(1) + matcher.group(5), DateField.YEAR);
-                addQuantity(matcher.group(1) + matcher.group(6), DateField.MONTH);
-            } else if (matcher.group(8).isEmpty() || matcher.group(8).equals("ago")) {
-                isNegated |= !matcher.group(8).isEmpty();
-                addQuantity(
-                        matcher.group(1) + matcher.group(7),
-                        fields.indexOf(':', end) >= 0 ? DateField.DAY : DateField.SECOND);
+                impliedUnit = null;
+            } else if (field.group("first") != null) {
+                addTime(field, fieldRange.equals(List.of("minute", "second")));
+                impliedUnit = DateField.DAY;
+            } else if (field.group("years") != null) {
+                checkRange(Double.parseDouble(field.group("months")) < 12);
+                BigInteger monthCount = new BigInteger(field.group("years"))
+                        .multiply(BigInteger.valueOf(12))
+                        .add(new BigInteger(field.group("months")));
+                addQuantity(sign + monthCount, DateField.MONTH);
+                impliedUnit = null;
             } else {
-                addQuantity(matcher.group(1) + matcher.group(7), DateField.findField(matcher.group(8)));
+                DateField unit = field.group("unit").isEmpty() ? impliedUnit : DateField.findField(field.group("unit"));
+                addQuantity(sign + field.group("quantity"), unit);
+                impliedUnit = unit == DateField.HOUR ? DateField.DAY : null;
             }
         }
-        checkSyntax(end == fields.length());
         return isNegated;
+    }
+
+    private List<MatchResult> splitFields() {
+        String fieldText = text.strip().toLowerCase(Locale.ROOT);
+        List<MatchResult> fields = FIELD.matcher(fieldText)
+                .results()
+                .limit(DateField.values().length)
+                .toList();
+        checkSyntax(!fields.isEmpty() && fields.getLast().end() == fieldText.length());
+        return fields;
     }
 
     private void readIsoFields() {
@@ -103,14 +115,28 @@ final class IntervalParser {
         checkSyntax(end == text.length());
     }
 
-    private void addTime(String sign, String hours, String minutes, @Nullable String seconds) {
-        checkRange(Double.parseDouble(minutes) < 60 && (seconds == null || Double.parseDouble(seconds) < 61));
-        addQuantity(sign + hours, DateField.HOUR);
+    /** Two numbers are hours and minutes, unless the second has a fraction or isMinuteToSecond. */
+    private void addTime(MatchResult field, boolean isMinuteToSecond) {
+        String second = field.group("second");
+        String third = field.group("third");
+        checkSyntax(third == null || !second.contains("."));
+        boolean hasHours = third != null || !(isMinuteToSecond || second.contains("."));
+        String minutes = hasHours ? second : field.group("first");
+        BigDecimal seconds = new BigDecimal(hasHours ? Objects.requireNonNullElse(third, "0") : second);
+        checkRange(Double.parseDouble(minutes) < 60 && seconds.doubleValue() < 61);
+
+        String sign = field.group("sign");
+        double fractionMicros = Math.rint(seconds.remainder(BigDecimal.ONE).doubleValue() * MICROS_PER_SECOND);
+        addQuantity(sign + (hasHours ? field.group("first") : "0"), DateField.HOUR);
         addQuantity(sign + minutes, DateField.MINUTE);
-        addQuantity(sign + Objects.requireNonNullElse(seconds, "0"), DateField.SECOND);
+        addQuantity(sign + seconds.intValue(), DateField.SECOND);
+        addQuantity(sign + (long) fractionMicros, DateField.MICROSECOND);
     }
 
-    /** The fraction of a year is rounded to months. That of a month, week or day passes to the smaller fields. */
+    /**
+     * The fraction of a year is rounded to months. That of a month, week or day passes to the smaller fields. As in
+     * PostgreSQL, fractions are computed in double precision.
+     */
     private void addQuantity(String number, @Nullable DateField unit) {
         if (unit == null
                 || unit == DateField.QUARTER
@@ -119,28 +145,36 @@ final class IntervalParser {
             throw createSyntaxError();
         }
         BigDecimal quantity = new BigDecimal(number);
+        BigInteger count = quantity.toBigInteger();
+        double fraction = quantity.remainder(BigDecimal.ONE).doubleValue();
         switch (unit) {
-            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR ->
-                addMicros(quantity.multiply(BigDecimal.valueOf(unit.getMicros())));
-            case DAY -> addDays(quantity);
-            case WEEK -> addDays(quantity.multiply(BigDecimal.valueOf(7)));
+            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> {
+                micros = micros.add(count.multiply(BigInteger.valueOf(unit.getMicros())));
+                addMicros(fraction * unit.getMicros());
+            }
+            case DAY, WEEK -> {
+                int unitDays = unit == DateField.WEEK ? 7 : 1;
+                days = days.add(count.multiply(BigInteger.valueOf(unitDays)));
+                addDays(fraction * unitDays);
+            }
             case MONTH -> {
-                months = months.add(quantity.setScale(0, RoundingMode.DOWN));
-                addDays(quantity.remainder(BigDecimal.ONE).multiply(BigDecimal.valueOf(30)));
+                months = months.add(count);
+                addDays(fraction * 30);
             }
             default ->
-                months = months.add(
-                        quantity.multiply(BigDecimal.valueOf(unit.getMonths())).setScale(0, RoundingMode.HALF_EVEN));
+                months = months.add(count.multiply(BigInteger.valueOf(unit.getMonths())))
+                        .add(BigInteger.valueOf((long) Math.rint(fraction * (unit.getMonths() / 12.0) * 12)));
         }
     }
 
-    private void addDays(BigDecimal quantity) {
-        days = days.add(quantity.setScale(0, RoundingMode.DOWN));
-        addMicros(quantity.remainder(BigDecimal.ONE).multiply(BigDecimal.valueOf(MICROS_PER_DAY)));
+    private void addDays(double dayCount) {
+        days = days.add(BigInteger.valueOf((long) dayCount));
+        addMicros(dayCount % 1 * MICROS_PER_DAY);
     }
 
-    private void addMicros(BigDecimal quantity) {
-        micros = micros.add(quantity.setScale(0, RoundingMode.HALF_DOWN));
+    private void addMicros(double microCount) {
+        micros = micros.add(
+                new BigDecimal(microCount).setScale(0, RoundingMode.HALF_DOWN).toBigInteger());
     }
 
     private void checkSyntax(boolean isValid) {

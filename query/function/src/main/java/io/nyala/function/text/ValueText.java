@@ -33,10 +33,10 @@ public final class ValueText {
             case REAL, DOUBLE -> NumberText.parseFloat(text, kind);
             case NUMERIC -> Decimals.fitValue(NumberText.parseNumeric(text), type);
             case TEXT, VARCHAR, CHAR, NAME, UNKNOWN -> ValueCasts.applyLength(text, type, truncatesText);
-            case INTERNAL_CHAR -> text.isEmpty() ? "" : text.substring(0, text.offsetByCodePoints(0, 1));
+            case INTERNAL_CHAR -> InternalChars.parseValue(text);
             case BYTEA -> BinaryText.parseBytes(text);
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parseValue(text, kind, context);
-            case INTERVAL -> IntervalParser.parseInterval(text);
+            case INTERVAL -> IntervalParser.parseInterval(text, List.of());
             case UUID -> BinaryText.parseUuid(text);
             case JSON -> JsonText.validateJson(text);
             case JSONB -> JsonbText.normalizeJson(JsonText.validateJson(text));
@@ -56,6 +56,7 @@ public final class ValueText {
             case String text
             when type.kind() == TypeKind.CHAR ->
                 text + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length())));
+            case String text when type.kind() == TypeKind.INTERNAL_CHAR -> InternalChars.formatValue(text);
             case String text -> text;
             case Boolean flag -> flag ? "t" : "f";
             case Double number -> NumberText.formatFloat(number, type.kind());

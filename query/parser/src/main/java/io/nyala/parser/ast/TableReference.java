@@ -27,10 +27,18 @@ public sealed interface TableReference {
         INNER,
         LEFT,
         RIGHT,
-        FULL
+        FULL,
+        /** The left rows that have a match. The parser swaps the sides of RIGHT SEMI JOIN and RIGHT ANTI JOIN. */
+        SEMI,
+        /** The left rows that have no match. */
+        ANTI
     }
 
-    /** A cross join is an INNER join with no condition and no USING columns that is not natural. */
+    /**
+     * A cross join is an INNER join with no condition and no USING columns that is not natural.
+     *
+     * @param isAsOf whether a left row matches only the nearest right row by the condition's inequality
+     */
     record JoinedTable(
             JoinType type,
             TableReference left,
@@ -38,6 +46,7 @@ public sealed interface TableReference {
             @Nullable SqlExpression condition,
             List<String> usingColumns,
             boolean isNatural,
+            boolean isAsOf,
             @Nullable Alias alias,
             int position)
             implements TableReference {}

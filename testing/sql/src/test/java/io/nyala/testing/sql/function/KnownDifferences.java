@@ -39,20 +39,14 @@ final class KnownDifferences {
             // overflows
             // silently.
         }
-        return (sql.contains("::char(5)")
-                        && sql.contains("[]")
-                        && sql.contains("||")) // Array elements lose their padding.
-                || (sql.matches("SELECT (min|max).*")
+        return (sql.matches("SELECT (min|max).*")
                         && expected.rows()
                                 .toString()
                                 .replace("-0", "0")
                                 .equals(actual.rows().toString().replace("-0", "0"))
                         && sql.contains("'-0'")) // -0 equals 0.
-                // In these three, PostgreSQL overflows, rounds up into the next bucket, or ends the template early.
+                // In these two, PostgreSQL overflows, or rounds up into the next bucket.
                 || (sql.contains("\"right\"") && sql.contains("'-2147483648'"))
-                || (sql.contains("\"width_bucket\"") && sql.matches(".*(\\d{18}|\\de-?\\d\\d).*"))
-                || (sql.contains("\"to_char\"")
-                        && sql.contains("::float")
-                        && expected.rows().toString().contains("#."));
+                || (sql.contains("\"width_bucket\"") && sql.matches(".*(\\d{18}|\\de-?\\d\\d).*"));
     }
 }

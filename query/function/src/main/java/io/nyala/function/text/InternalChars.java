@@ -1,0 +1,39 @@
+package io.nyala.function.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.regex.Pattern;
+
+/**
+ * The one-byte type "char". A value is held as a string of no character for the byte 0, of the ASCII character, or of
+ * one private-use character for a byte from 128, so that values sort like their bytes.
+ */
+public final class InternalChars {
+    private static final int HIGH_BYTE_BASE = 0xF700;
+    private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-7]{3}");
+
+    private InternalChars() {}
+
+    public static String fromByte(byte value) {
+        return value == 0 ? "" : Character.toString(value > 0 ? value : HIGH_BYTE_BASE + Byte.toUnsignedInt(value));
+    }
+
+    public static byte toByte(String value) {
+        return value.isEmpty() ? 0 : (byte) value.charAt(0);
+    }
+
+    /** Reads an octal escape, or else the first byte of text. */
+    static String parseValue(String text) {
+        if (OCTAL_ESCAPE.matcher(text).matches()) {
+            return fromByte((byte) Integer.parseInt(text, 1, text.length(), 8));
+        }
+        return text.isEmpty()
+                ? ""
+                : fromByte(Character.toString(text.codePointAt(0)).getBytes(UTF_8)[0]);
+    }
+
+    static String formatValue(String value) {
+        boolean isHighByte = !value.isEmpty() && (value.charAt(0) & ~0xFF) == HIGH_BYTE_BASE;
+        return isHighByte ? "\\" + Integer.toOctalString(value.charAt(0) - HIGH_BYTE_BASE) : value;
+    }
+}
