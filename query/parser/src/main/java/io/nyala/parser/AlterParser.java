@@ -4,8 +4,6 @@ import io.nyala.parser.Token.Kind;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.AlterAction.PartitionFilter;
 import io.nyala.parser.ast.QualifiedName;
-import io.nyala.parser.ast.SqlExpression.Constant;
-import io.nyala.parser.ast.SqlExpression.ConstantKind;
 import io.nyala.parser.ast.Statement;
 import io.nyala.parser.ast.Statement.ObjectKind;
 import io.nyala.parser.ast.TypeName;
@@ -81,9 +79,8 @@ final class AlterParser {
 
     private static PartitionFilter parsePartitionFilter(TokenStream tokens) {
         String columnName = tokens.readIdentifier();
-        int position = tokens.getPosition();
         if (tokens.acceptSequence("is", "null")) {
-            return new PartitionFilter(columnName, "=", new Constant(ConstantKind.NULL, "null", position));
+            return new PartitionFilter(columnName, "=", null);
         }
         String operator = tokens.expectAny("=", "<>", "<", "<=", ">", ">=");
         return new PartitionFilter(columnName, operator, ExpressionParser.parseArithmetic(tokens));

@@ -128,9 +128,12 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
         warnings.sendWarnings(context.getSession());
         context.getTransaction().labelWrite(table);
         context.addChange(files);
-        long rowCount = files.files().stream().mapToLong(NewFile::rowCount).sum();
+        long rowCount = context.getTransaction()
+                .getReportedRowCount(
+                        context.getScope().getSnapshot(),
+                        files.files().stream().mapToLong(NewFile::rowCount).sum());
         context.getSession()
-                .sendNotice(Notice.ofInformation(
-                        "imported %d files with %d rows".formatted(files.files().size(), rowCount)));
+                .sendNotice(Notice.ofInformation("imported %d files with %d rows"
+                        .formatted(rowCount == 0 ? 0 : files.files().size(), rowCount)));
     }
 }

@@ -58,7 +58,8 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
         }
         context.getTransaction().labelWrite(table);
         writer.appendFiles(result);
-        return CommandResult.ofTag("COPY " + result.getRowCount());
+        return CommandResult.ofTag(
+                "COPY " + context.getTransaction().getReportedRowCount(scope.getSnapshot(), result.getRowCount()));
     }
 
     private WriteResult writeRowInput(StatementContext context, TableWriteRunner writer, TableMetadata table)

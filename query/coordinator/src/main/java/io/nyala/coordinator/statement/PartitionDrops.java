@@ -43,19 +43,21 @@ final class PartitionDrops {
                     "column \"%s\" is not in the partition key of table \"%s\""
                             .formatted(column.name(), table.getName()));
         }
-        Object value =
-                scope.analyzer().evaluateConstant(filter.value(), column.type()).value();
-        if (value == null && filter.operator().equals("=")) {
+        SqlExpression expression = filter.value();
+        if (expression == null) {
             return new KeyCondition(column.id(), KeyCondition.Comparison.EQUAL, null);
-        } else if (value == null) {
+        }
+        Object value =
+                scope.analyzer().evaluateConstant(expression, column.type()).value();
+        if (value == null) {
             throw new NyalaException(
                             SqlState.NULL_VALUE_NOT_ALLOWED,
                             "the value for partition column \"%s\" is NULL, which no partition matches"
                                     .formatted(column.name()))
                     .withHint("Use IS NULL to drop the partition whose key is NULL.")
-                    .withPosition(filter.value().position());
+                    .withPosition(expression.position());
         }
-        checkExactValue(scope, column, filter.value(), value);
+        checkExactValue(scope, column, expression, value);
         return new KeyCondition(column.id(), parseComparison(filter.operator()), value);
     }
 

@@ -2,6 +2,7 @@ package io.nyala.parser.ast;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One change of an ALTER TABLE or ALTER VIEW statement. */
 public sealed interface AlterAction {
@@ -22,8 +23,9 @@ public sealed interface AlterAction {
 
     record SetOwner(String roleName) implements AlterAction {}
 
-    /** @param operator one of =, &lt;&gt;, &lt;, &lt;=, &gt; and &gt;=. IS NULL is = with a NULL constant */
-    record PartitionFilter(String columnName, String operator, SqlExpression value) {}
+    /** @param operator one of =, &lt;&gt;, &lt;, &lt;=, &gt; and &gt;=. IS NULL is = with a null value */
+    record PartitionFilter(
+            String columnName, String operator, @Nullable SqlExpression value) {}
 
     /** Drops every partition that satisfies all filters. */
     record DropPartition(List<PartitionFilter> filters, boolean ifExists) implements AlterAction {}

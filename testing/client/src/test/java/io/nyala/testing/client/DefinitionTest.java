@@ -76,7 +76,7 @@ class DefinitionTest extends ClientTestBase {
                 "CREATE TABLE t (n int, day int, region text) PARTITIONED BY (day, region)",
                 "INSERT INTO t VALUES (1, 1, 'a'), (2, 1, 'b'), (3, 2, 'a'), (4, 3, NULL), (5, 3, 'a'), (6, 4, 'b'), (7, 5, 'b')");
         assertFails("ALTER TABLE t DROP PARTITION (day = 3.6)", "22023");
-        assertFails("ALTER TABLE t DROP PARTITION (region < NULL)", "22004");
+        assertFails("ALTER TABLE t DROP PARTITION (region = NULL)", "22004");
 
         execute(
                 "ALTER TABLE t DROP PARTITION (day = 1)",

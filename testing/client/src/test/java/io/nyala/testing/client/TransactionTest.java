@@ -2,6 +2,8 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 class TransactionTest extends ClientTestBase {
     private Connection other;
@@ -230,7 +233,7 @@ class TransactionTest extends ClientTestBase {
     }
 
     @Test
-    void repeatedLabelCommitsNothingAndReportsNoRows() throws SQLException {
+    void repeatedLabelCommitsNothingAndReportsNoRows() throws IOException, SQLException {
         execute(
                 "SET load_label = 'monday'",
                 "INSERT INTO t VALUES (1, 1), (2, 2), (NULL, 2)",
@@ -242,6 +245,11 @@ class TransactionTest extends ClientTestBase {
                     .isZero();
             assertThat((Throwable) statement.getWarnings()).hasMessageContaining("already been committed");
         }
+        assertThat(connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY t FROM STDIN (FORMAT csv)", new StringReader("2,2,\n,2,\n1,1,\n")))
+                .isZero();
 
         assertThat(query("SELECT n FROM t ORDER BY n")).containsExactly("1", "2", "null");
     }
