@@ -2,6 +2,7 @@ package io.nyala.worker;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.storage.ReplicaFailureException;
 import io.nyala.worker.proto.Failure;
@@ -40,6 +41,7 @@ public final class Failures {
                 .setWorkerName(workerName)
                 .setSqlState(cause.getSqlState().getCode())
                 .setMessage(cause.getMessage())
+                .setIsMemoryContention(cause instanceof MemoryContentionException)
                 .setAfterSilence(isCausedBySilence(cause))
                 .setHint(Objects.requireNonNullElse(cause.getHint(), ""))
                 .build();
@@ -52,6 +54,9 @@ public final class Failures {
     }
 
     public static NyalaException createException(Failure failure) {
+        if (failure.getIsMemoryContention()) {
+            return new MemoryContentionException(failure.getMessage());
+        }
         String message = switch (failure.getKind()) {
             case NODE ->
                 "worker %s failed during the query: %s".formatted(failure.getWorkerName(), failure.getMessage());

@@ -6,6 +6,7 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.FileIds;
 import io.nyala.plan.Fragment;
 import io.nyala.worker.exchange.Endpoint;
+import io.nyala.worker.proto.ResourceRequest;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public record NodeAssignment(
         int instancesPerNode,
         long writeId,
         boolean isProfiled,
+        ResourceRequest resources,
         List<Integer> nodeCounts,
         List<FragmentWork> fragments,
         Map<Integer, List<ScanSplit>> splitsByScanId) {

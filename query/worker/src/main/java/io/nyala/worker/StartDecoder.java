@@ -51,6 +51,7 @@ public final class StartDecoder {
                 start.getInstancesPerNode(),
                 start.getWriteId(),
                 start.getIsProfiled(),
+                start.getResources(),
                 start.getFragmentsList().stream()
                         .map(FragmentSpec::getNodeCount)
                         .toList(),

@@ -1,61 +1,104 @@
 package io.nyala.coordinator.admission;
 
+import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the queries that one coordinator runs at a time. The bound shrinks while the broadcast loads show a saturated
- * cluster; queries beyond it wait in order, and are refused when the queue is full or their wait is too long.
+ * Admits the queries of one coordinator. It enforces the concurrency limits of roles, and bounds the short queries that
+ * run at a time; the workers' permits bound the large ones. The role with the fewest running queries goes first.
+ * Thread-safe.
  */
 public final class AdmissionController {
     public static final int MAX_QUEUED_QUERY_COUNT = 500;
     public static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(30);
-    private static final int QUERIES_PER_PROCESSOR = 16;
-    private static final int SATURATED_QUERIES_PER_PROCESSOR = 2;
 
+    /** A query that has run this long was underestimated or waits for a fault, and leaves the short lane. */
+    static final long MAX_LANE_NANOS = 100_000_000;
+
+    private static final int QUERIES_PER_PROCESSOR = 16;
+    private static final int SATURATED_QUERIES_PER_PROCESSOR = 4;
+
+    /** The admission of one query. Close it whether or not it has been granted. */
+    public final class Slot implements AutoCloseable {
+        private final int roleId;
+        private final long roleLimit;
+        private final boolean isShort;
+        private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
+        /** When it was granted, or else when its role was last at its limit. */
+        private long startNanos = clock.getNanos();
+
+        private Slot(int roleId, long roleLimit, boolean isShort) {
+            this.roleId = roleId;
+            this.roleLimit = roleLimit;
+            this.isShort = isShort;
+        }
+
+        /** Completes when the query may run, or fails with 53000. Its callbacks must not block. */
+        public CompletableFuture<Void> getGrantFuture() {
+            return grantFuture;
+        }
+
+        @Override
+        public void close() {
+            releaseSlot(this);
+        }
+    }
+
+    private final MonotonicClock clock;
     private final int processorCount;
     private final BooleanSupplier isClusterSaturated;
-    private final Deque<CompletableFuture<Void>> waiters = new ArrayDeque<>();
-    private int runningCount;
+    /** In arrival order. */
+    private final Set<Slot> waiters = new LinkedHashSet<>();
+    /** The granted slots in the short lane, oldest first. */
+    private final SequencedSet<Slot> laneSlots = new LinkedHashSet<>();
 
-    public AdmissionController(int processorCount, BooleanSupplier isClusterSaturated) {
+    private final Map<Integer, Integer> runningCountsByRoleId = new HashMap<>();
+
+    public AdmissionController(MonotonicClock clock, int processorCount, BooleanSupplier isClusterSaturated) {
+        this.clock = clock;
         this.processorCount = processorCount;
         this.isClusterSaturated = isClusterSaturated;
     }
 
-    /** Returns a future that completes when the query may run. Pass it to releaseSlot, whether or not it completes. */
-    public synchronized CompletableFuture<Void> requestSlot() {
-        if (waiters.size() >= MAX_QUEUED_QUERY_COUNT) {
+    /** @param roleLimit the most queries of roleId that may run at a time */
+    public synchronized Slot requestSlot(int roleId, long roleLimit, boolean isShort) {
+        if (isShort
+                && waiters.size() >= MAX_QUEUED_QUERY_COUNT
+                && waiters.stream().filter(this::isWithinRoleLimit).count() >= MAX_QUEUED_QUERY_COUNT) {
             throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
         }
-        CompletableFuture<Void> slot = new CompletableFuture<>();
+        Slot slot = new Slot(roleId, roleLimit, isShort);
         waiters.add(slot);
         admitWaiters();
         return slot;
     }
 
-    public synchronized void releaseSlot(CompletableFuture<Void> slot) {
-        if (!waiters.removeIf(waiter -> waiter == slot)) {
-            runningCount--;
-        }
-        admitWaiters();
-    }
-
-    /** Admits the waiters that the current bound allows. Call it periodically while a query waits. */
+    /** Admits the waiters that the current bounds allow. Call it periodically while a query waits. */
     public synchronized void admitWaiters() {
-        while (!waiters.isEmpty() && hasCapacity()) {
-            runningCount++;
-            waiters.remove().complete(null);
+        long nowNanos = clock.getNanos();
+        while (!laneSlots.isEmpty() && nowNanos - laneSlots.getFirst().startNanos > MAX_LANE_NANOS) {
+            laneSlots.removeFirst();
         }
-    }
-
-    public synchronized int getQueuedCount() {
-        return waiters.size();
+        for (Slot slot = findNextWaiter(nowNanos); slot != null; slot = findNextWaiter(nowNanos)) {
+            waiters.remove(slot);
+            runningCountsByRoleId.merge(slot.roleId, 1, Integer::sum);
+            slot.startNanos = nowNanos;
+            if (slot.isShort) {
+                laneSlots.add(slot);
+            }
+            slot.grantFuture.complete(null);
+        }
     }
 
     public static NyalaException createOverloadError(String cause) {
@@ -63,8 +106,42 @@ public final class AdmissionController {
                 .withHint("Nothing was changed. Send the statement again later.");
     }
 
-    private boolean hasCapacity() {
-        return runningCount < SATURATED_QUERIES_PER_PROCESSOR * processorCount
-                || (runningCount < QUERIES_PER_PROCESSOR * processorCount && !isClusterSaturated.getAsBoolean());
+    private synchronized void releaseSlot(Slot slot) {
+        if (!waiters.remove(slot) && !slot.grantFuture.isCompletedExceptionally()) {
+            laneSlots.remove(slot);
+            runningCountsByRoleId.computeIfPresent(slot.roleId, (_, count) -> count == 1 ? null : count - 1);
+            admitWaiters();
+        }
+    }
+
+    /** Also refuses the waiters that the full lane has held for MAX_QUEUE_TIME. Waiting for a role's limit has no timeout. */
+    private @Nullable Slot findNextWaiter(long nowNanos) {
+        if (waiters.isEmpty()) {
+            return null;
+        }
+        boolean hasCapacity = laneSlots.size() < SATURATED_QUERIES_PER_PROCESSOR * processorCount
+                || (laneSlots.size() < QUERIES_PER_PROCESSOR * processorCount && !isClusterSaturated.getAsBoolean());
+        Slot next = null;
+        for (Iterator<Slot> iterator = waiters.iterator(); iterator.hasNext(); ) {
+            Slot slot = iterator.next();
+            if (!isWithinRoleLimit(slot)) {
+                slot.startNanos = nowNanos;
+            } else if (hasCapacity || !slot.isShort) {
+                next = next == null || getRunningCount(slot) < getRunningCount(next) ? slot : next;
+            } else if (nowNanos - slot.startNanos > MAX_QUEUE_TIME.toNanos()) {
+                iterator.remove();
+                slot.grantFuture.completeExceptionally(
+                        createOverloadError("the query was queued for %d s".formatted(MAX_QUEUE_TIME.toSeconds())));
+            }
+        }
+        return next;
+    }
+
+    private boolean isWithinRoleLimit(Slot slot) {
+        return getRunningCount(slot) < slot.roleLimit;
+    }
+
+    private int getRunningCount(Slot slot) {
+        return runningCountsByRoleId.getOrDefault(slot.roleId, 0);
     }
 }

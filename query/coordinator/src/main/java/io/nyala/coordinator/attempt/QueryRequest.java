@@ -6,6 +6,7 @@ import io.nyala.optimizer.PlannedQuery;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.worker.proto.ResourceRequest;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,7 +19,22 @@ public record QueryRequest(
         MetadataSnapshot snapshot,
         EvaluationContext context,
         RunOptions options,
-        LongSupplier writeOpener) {
+        LongSupplier writeOpener,
+        ResourceRequest resources) {
+    /** Creates a request that has not been through admission. */
+    public QueryRequest(
+            PlannedQuery query,
+            MetadataSnapshot snapshot,
+            EvaluationContext context,
+            RunOptions options,
+            LongSupplier writeOpener) {
+        this(query, snapshot, context, options, writeOpener, ResourceRequest.getDefaultInstance());
+    }
+
+    QueryRequest withResources(ResourceRequest newResources) {
+        return new QueryRequest(query, snapshot, context, options, writeOpener, newResources);
+    }
+
     boolean isWrite() {
         for (Fragment fragment : query.plan().fragments()) {
             if (PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance)) {

@@ -84,6 +84,7 @@ final class StartEncoder {
                 request.options().instancesPerNode(),
                 writeId,
                 request.options().isProfiled(),
+                request.resources(),
                 schedule.nodesByFragmentId().stream().map(List::size).toList(),
                 local.getFragmentIds().stream()
                         .map(fragmentId ->
@@ -114,6 +115,7 @@ final class StartEncoder {
                 .setStatementStartMicros(context.statementStartMicros())
                 .setInstancesPerNode(request.options().instancesPerNode())
                 .setWriteId(writeId)
+                .setResources(request.resources())
                 .setIsProfiled(request.options().isProfiled())
                 .setNodeCount(schedule.participants().size());
         for (Fragment fragment : fragments) {

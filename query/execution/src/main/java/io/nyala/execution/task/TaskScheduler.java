@@ -4,27 +4,23 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed pool that runs tasks in short time slices. A query waits at most in proportion to the CPU time that it has
- * consumed, so short queries overtake long ones and none starves.
+ * A fixed pool that runs tasks in short time slices, in the order of a RunQueue.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = 2_000_000;
-    private static final long DELAY_PER_CPU_NANO = 4;
-    private static final long MAX_DELAY_NANOS = 400_000_000;
+
     private static final long STACK_BYTES = 8 << 20;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final int threadCount;
     private final ReentrantLock lock = new ReentrantLock();
-    private final PriorityQueue<QueryQueue> runnableQueries =
-            new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
+    private final RunQueue<QueryQueue> runnableQueries = new RunQueue<>();
 
     /** A stack, so that the thread with the warmest cache is woken first. */
     private final Deque<PoolThread> idleThreads = new ArrayDeque<>();
@@ -40,11 +36,17 @@ public final class TaskScheduler implements AutoCloseable {
         /** Instances beyond the thread count. They run last, and usually find the input exhausted. */
         private final Deque<Task> surplusTasks = new ArrayDeque<>();
 
-        private long dueNanos;
+        private final int roleId;
+        private final boolean isBackground;
         private long enqueueNanos;
         private int runningTaskCount;
         private final AtomicLong cpuNanos = new AtomicLong();
         private final AtomicLong queuedNanos = new AtomicLong();
+
+        private QueryQueue(int roleId, boolean isBackground) {
+            this.roleId = roleId;
+            this.isBackground = isBackground;
+        }
 
         public long getCpuNanos() {
             return cpuNanos.get();
@@ -80,6 +82,7 @@ public final class TaskScheduler implements AutoCloseable {
 
     private final class PoolThread extends Thread {
         private volatile boolean isIdle;
+        private long lastSliceNanos;
 
         @SuppressWarnings("ThreadPriorityCheck")
         PoolThread(int index) {
@@ -100,7 +103,12 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     public QueryQueue createQueue() {
-        return new QueryQueue();
+        return createQueue(0, false);
+    }
+
+    /** @param isBackground whether the query yields to short ones from its start */
+    public QueryQueue createQueue(int roleId, boolean isBackground) {
+        return new QueryQueue(roleId, isBackground);
     }
 
     /** Returns the number of tasks that wait for a thread. */
@@ -137,6 +145,7 @@ public final class TaskScheduler implements AutoCloseable {
                 isRunnable = task.runTimeSlice(startNanos + TIME_SLICE_NANOS);
                 long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
                 task.getQueue().cpuNanos.addAndGet(cpuNanos);
+                thread.lastSliceNanos = cpuNanos;
                 // The rest of the slice went to other threads, to collections or to the host of a virtual machine.
                 task.getQueue().queuedNanos.addAndGet(Math.max(0, System.nanoTime() - startNanos - cpuNanos));
             }
@@ -165,6 +174,7 @@ public final class TaskScheduler implements AutoCloseable {
         try {
             if (previousTask != null) {
                 QueryQueue previousQueue = previousTask.getQueue();
+                runnableQueries.recordSlice(previousQueue.roleId, thread.lastSliceNanos);
                 if (--previousQueue.runningTaskCount == 0) {
                     previousQueue.enqueueNanos = System.nanoTime();
                 }
@@ -172,7 +182,7 @@ public final class TaskScheduler implements AutoCloseable {
                     addTask(previousQueue, previousTask, false);
                 }
             }
-            QueryQueue queue = runnableQueries.poll();
+            QueryQueue queue = runnableQueries.pollQuery();
             if (queue == null) {
                 if (!isClosed) {
                     thread.isIdle = true;
@@ -212,8 +222,7 @@ public final class TaskScheduler implements AutoCloseable {
 
     private void enqueueQuery(QueryQueue queue, long nowNanos) {
         queue.enqueueNanos = nowNanos;
-        queue.dueNanos = nowNanos + Math.min(queue.getCpuNanos() * DELAY_PER_CPU_NANO, MAX_DELAY_NANOS);
-        runnableQueries.add(queue);
+        runnableQueries.addQuery(queue, queue.roleId, queue.isBackground, queue.getCpuNanos(), nowNanos);
     }
 
     /** Returns an idle thread for the caller to unpark. Threads are started on first need. */

@@ -30,7 +30,7 @@ public final class ExchangeService {
     private static final Duration RETENTION = Duration.ofSeconds(30);
 
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
-    private static final long TOTAL_WINDOW_BYTES = 16 << 20;
+
     private static final long MIN_WINDOW_BYTES = 128 << 10;
     private static final long MAX_WINDOW_BYTES = 4 << 20;
 
@@ -44,10 +44,16 @@ public final class ExchangeService {
     }
 
     private final RpcTransport transport;
+    private final ExchangeMemory memory;
     private final Map<Long, AttemptInboxes> attempts = new HashMap<>();
     private final Map<StreamKey, RemoteStream> remoteStreams = new ConcurrentHashMap<>();
 
     public ExchangeService(RpcTransport transport) {
+        this(transport, ExchangeMemory.UNLIMITED);
+    }
+
+    public ExchangeService(RpcTransport transport, ExchangeMemory memory) {
+        this.memory = memory;
         this.transport = transport;
         transport.registerHandler(
                 MessageTypes.FRAME, message -> receiveFrame(parseFrame(message), message.getConnection()));
@@ -90,7 +96,7 @@ public final class ExchangeService {
             int senderCount,
             List<Endpoint> receivers,
             StreamListener listener) {
-        long windowBytes = Math.clamp(TOTAL_WINDOW_BYTES / senderCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        long windowBytes = Math.clamp(memory.getInboxBytes() / senderCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         String localName = transport.getLocalIdentity().name();
         List<OutboundStream> streams = new ArrayList<>();
         for (Endpoint receiver : receivers) {
@@ -165,11 +171,11 @@ public final class ExchangeService {
     private synchronized Inbox getInbox(long attemptId, int fragmentId) {
         AttemptInboxes attempt = getAttempt(attemptId);
         if (attempt.isEnded) {
-            Inbox inbox = new Inbox();
+            Inbox inbox = new Inbox(memory::addBytes);
             inbox.abortInput();
             return inbox;
         }
-        return attempt.inboxes.computeIfAbsent(fragmentId, _ -> new Inbox());
+        return attempt.inboxes.computeIfAbsent(fragmentId, _ -> new Inbox(memory::addBytes));
     }
 
     private AttemptInboxes getAttempt(long attemptId) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +31,17 @@ final class Inbox implements ExchangeSource {
     private final Queue<Entry> entries = new ArrayDeque<>();
     private final Map<Integer, Sender> openSenders = new HashMap<>();
     private final Map<Integer, Long> batchCounts = new HashMap<>();
+    private final LongConsumer chargeListener;
     private int senderCount = -1;
     private int endedSenderCount;
     private boolean isClosed;
     private @Nullable NyalaException failure;
     private @Nullable CompletableFuture<Void> readyFuture;
+
+    /** @param chargeListener receives each change of the buffered bytes, outside the lock */
+    Inbox(LongConsumer chargeListener) {
+        this.chargeListener = chargeListener;
+    }
 
     void setSenderCount(int count) {
         synchronized (this) {
@@ -48,11 +55,15 @@ final class Inbox implements ExchangeSource {
         return isClosed ? null : openSenders.computeIfAbsent(senderIndex, _ -> factory.get());
     }
 
-    synchronized void addBatch(int senderIndex, Sender sender, Supplier<Batch> batch, long byteCount) {
-        if (!isClosed) {
+    void addBatch(int senderIndex, Sender sender, Supplier<Batch> batch, long byteCount) {
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
             entries.add(new Entry(batch, byteCount, sender));
             batchCounts.merge(senderIndex, 1L, Long::sum);
         }
+        chargeListener.accept(byteCount);
     }
 
     /** Ends a stream. A count that differs from the batches received fails the reader instead of losing rows. */
@@ -93,6 +104,7 @@ final class Inbox implements ExchangeSource {
         if (entry == null) {
             return null;
         }
+        chargeListener.accept(-entry.byteCount());
         entry.sender().returnCredit(entry.byteCount());
         return entry.batch().get();
     }
@@ -116,12 +128,17 @@ final class Inbox implements ExchangeSource {
     @Override
     public void close() {
         List<Sender> senders;
+        long discardedBytes = 0;
         synchronized (this) {
             isClosed = true;
+            for (Entry entry : entries) {
+                discardedBytes += entry.byteCount();
+            }
             entries.clear();
             senders = List.copyOf(openSenders.values());
             openSenders.clear();
         }
+        chargeListener.accept(-discardedBytes);
         senders.forEach(Sender::stopStream);
         signalReady();
     }

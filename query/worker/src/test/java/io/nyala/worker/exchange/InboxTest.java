@@ -7,12 +7,21 @@ import com.google.protobuf.ByteString;
 import io.nyala.vector.Batch;
 import io.nyala.vector.Vector;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
     private static final Batch BATCH = new Batch(new Vector[0], 100);
 
-    private final Inbox inbox = new Inbox();
+    private final AtomicLong chargedBytes = new AtomicLong();
+    private final Inbox inbox = new Inbox(chargedBytes::addAndGet);
+
+    @AfterEach
+    void checkThatClosingReleasesTheCharge() {
+        inbox.close();
+        assertThat(chargedBytes).hasValue(0);
+    }
 
     @Test
     void aSenderBlocksAtItsWindowUntilTheReaderConsumes() {

@@ -1,0 +1,96 @@
+package io.nyala.coordinator.admission;
+
+import io.nyala.coordinator.setting.RoleLimit;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.Role;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.ScanFiles;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.worker.proto.ResourceRequest;
+import io.nyala.worker.proto.ResourceRequest.Admission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * What the optimizer's estimates say about the size of a query. A wrong estimate costs time, never the result.
+ *
+ * @param rowCount the rows that the query scans or passes between operators
+ * @param fragmentStateBytes by fragment id, the state over all nodes of the fragment
+ */
+public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
+    private static final double LARGE_ROW_COUNT = 20e6;
+    private static final long LARGE_STATE_BYTES = 16 << 20;
+    private static final double ROW_OVERHEAD_BYTES = 24;
+    private static final double VALUE_BYTES = 16;
+    private static final double MAX_STATE_BYTES = 1e15;
+
+    public static QueryCost estimateCost(PlannedQuery query) {
+        double rowCount = 0;
+        for (ScanFiles scan : query.scans()) {
+            for (DataFile file : scan.files()) {
+                rowCount += (double) file.rowCount();
+            }
+        }
+        List<Long> fragmentStateBytes = new ArrayList<>();
+        for (Fragment fragment : query.plan().fragments()) {
+            double stateBytes = 0;
+            for (PlanNode node : PlanTraversal.listNodes(fragment.root())) {
+                rowCount += query.estimatedRowCounts().getOrDefault(node, 0.0);
+                stateBytes += switch (node) {
+                    case PlanNode.Aggregate aggregate
+                    when aggregate.step() != PlanNode.AggregateStep.PARTIAL -> estimateBytes(query, node);
+                    case PlanNode.Join join -> estimateBytes(query, join.right());
+                    case PlanNode.Sort sort -> estimateBytes(query, sort.input());
+                    case PlanNode.Window window -> estimateBytes(query, window.input());
+                    case PlanNode.TableWrite write -> estimateBytes(query, write.input());
+                    default -> 0;
+                };
+            }
+            fragmentStateBytes.add(
+                    (long) Math.min(MAX_STATE_BYTES, Math.max(stateBytes, (double) fragment.estimatedInputBytes())));
+        }
+        return new QueryCost(rowCount, fragmentStateBytes);
+    }
+
+    /** Returns the estimated state on a node that runs fragmentIds. nodeCounts gives the nodes of a fragment id. */
+    public static long computeNodeBytes(
+            ResourceRequest resources, List<Integer> fragmentIds, IntUnaryOperator nodeCounts) {
+        long byteCount = fragmentIds.stream()
+                .mapToLong(
+                        fragmentId -> resources.getFragmentStateBytes(fragmentId) / nodeCounts.applyAsInt(fragmentId))
+                .sum();
+        return resources.getMemoryLimitBytes() == 0 ? byteCount : Math.min(byteCount, resources.getMemoryLimitBytes());
+    }
+
+    public boolean isLarge() {
+        long stateBytes = 0;
+        for (long byteCount : fragmentStateBytes) {
+            stateBytes += byteCount;
+        }
+        return rowCount >= LARGE_ROW_COUNT || stateBytes >= LARGE_STATE_BYTES;
+    }
+
+    /** @param admission NONE for a request without estimates, which keeps the start message of a short query small */
+    public ResourceRequest createRequest(Role role, Admission admission) {
+        long limitBytes = RoleLimit.QUERY_MEMORY.getValue(role);
+        ResourceRequest.Builder request = ResourceRequest.newBuilder()
+                .setRoleId(role.id())
+                .setMemoryLimitBytes(limitBytes == Long.MAX_VALUE ? 0 : limitBytes);
+        if (admission != Admission.NONE) {
+            request.setAdmission(admission)
+                    .setPermitId(ThreadLocalRandom.current().nextLong())
+                    .setSizeClass((int) Math.log10(Math.clamp(rowCount, 1, 1e18)))
+                    .addAllFragmentStateBytes(fragmentStateBytes);
+        }
+        return request.build();
+    }
+
+    private static double estimateBytes(PlannedQuery query, PlanNode node) {
+        return query.estimatedRowCounts().getOrDefault(node, 0.0)
+                * (ROW_OVERHEAD_BYTES + VALUE_BYTES * node.getOutputColumns().size());
+    }
+}

@@ -1,0 +1,84 @@
+package io.nyala.execution.task;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which runnable queries get time slices. Queries that have used little processor time are in the short
+ * lane, which goes first. The long lane gets one slice in LONG_LANE_PERIOD at least, and divides its time equally among
+ * roles. Within the short lane and within a role, a query waits in proportion to the time that it has used. Not thread-safe.
+ */
+final class RunQueue<T> {
+    static final long SHORT_LANE_CPU_NANOS = 100_000_000;
+    static final int LONG_LANE_PERIOD = 16;
+    private static final long DELAY_PER_CPU_NANO = 4;
+    private static final long MAX_DELAY_NANOS = 400_000_000;
+
+    private record Entry<T>(T query, long dueNanos) implements Comparable<Entry<T>> {
+        @Override
+        public int compareTo(Entry<T> other) {
+            return Long.signum(dueNanos - other.dueNanos);
+        }
+    }
+
+    private static final class RoleShare<T> {
+        final Queue<Entry<T>> entries = new PriorityQueue<>();
+        /** The role's time in the long lane. A role that has been idle resumes at laneNanos, and so saves nothing up. */
+        long usedNanos;
+    }
+
+    private final Queue<Entry<T>> shortLane = new PriorityQueue<>();
+    private final Map<Integer, RoleShare<T>> sharesByRoleId = new HashMap<>();
+    /** The usedNanos of the role that was chosen last. */
+    private long laneNanos;
+
+    private int longQueryCount;
+    private int overtakingCount;
+
+    /** @param isBackground whether query is in the long lane from its start */
+    void addQuery(T query, int roleId, boolean isBackground, long cpuNanos, long nowNanos) {
+        Entry<T> entry = new Entry<>(query, nowNanos + Math.min(cpuNanos * DELAY_PER_CPU_NANO, MAX_DELAY_NANOS));
+        if (!isBackground && cpuNanos < SHORT_LANE_CPU_NANOS) {
+            shortLane.add(entry);
+            return;
+        }
+        RoleShare<T> share = sharesByRoleId.computeIfAbsent(roleId, _ -> new RoleShare<>());
+        share.usedNanos = Math.max(share.usedNanos, laneNanos);
+        share.entries.add(entry);
+        longQueryCount++;
+    }
+
+    @Nullable
+    T pollQuery() {
+        if (longQueryCount == 0 || (!shortLane.isEmpty() && ++overtakingCount < LONG_LANE_PERIOD)) {
+            Entry<T> entry = shortLane.poll();
+            return entry == null ? null : entry.query();
+        }
+        RoleShare<T> next = null;
+        for (Iterator<RoleShare<T>> shares = sharesByRoleId.values().iterator(); shares.hasNext(); ) {
+            RoleShare<T> share = shares.next();
+            if (!share.entries.isEmpty()) {
+                next = next == null || share.usedNanos < next.usedNanos ? share : next;
+            } else if (share.usedNanos < laneNanos - MAX_DELAY_NANOS) {
+                shares.remove();
+            }
+        }
+        laneNanos = Objects.requireNonNull(next).usedNanos;
+        overtakingCount = 0;
+        longQueryCount--;
+        return next.entries.remove().query();
+    }
+
+    /** Charges a finished time slice to roleId, if that role is using the long lane. */
+    void recordSlice(int roleId, long sliceNanos) {
+        RoleShare<T> share = longQueryCount == 0 ? null : sharesByRoleId.get(roleId);
+        if (share != null) {
+            share.usedNanos = Math.min(share.usedNanos + sliceNanos, laneNanos + MAX_DELAY_NANOS);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.nyala.testing.simulation.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.coordinator.admission.PermitClient;
+import io.nyala.coordinator.admission.PermitServer;
+import io.nyala.health.WorkerInfo;
+import io.nyala.rpc.NodeIdentity;
+import io.nyala.testing.simulation.SimulatedNetwork;
+import io.nyala.testing.simulation.SimulatedTransport;
+import io.nyala.testing.simulation.Simulator;
+import io.nyala.worker.proto.ResourceRequest;
+import io.nyala.worker.proto.ResourceRequest.Admission;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The real permit servers and clients, with queries that need overlapping sets of workers at the same time. */
+class PermitSimulationTest {
+    private static final int WORKER_COUNT = 12;
+    private static final int QUERY_COUNT = 100;
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+    private final Map<WorkerInfo, PermitServer> servers = new LinkedHashMap<>();
+    private final Map<WorkerInfo, Integer> runningQuarters = new HashMap<>();
+    private Simulator simulator;
+    private SimulatedNetwork network;
+    private int finishedCount;
+
+    @RepeatedTest(40)
+    void everyQueryRunsAndNoWorkerExceedsItsCapacity(RepetitionInfo repetition) {
+        startCluster(repetition.getCurrentRepetition());
+        for (int index = 0; index < QUERY_COUNT; index++) {
+            Map<WorkerInfo, Long> workers = new LinkedHashMap<>();
+            for (int count = 1 + simulator.getRandom().nextInt(WORKER_COUNT); count > 0; count--) {
+                workers.put(simulator.chooseElement(List.copyOf(servers.keySet())), Long.MAX_VALUE);
+            }
+            ResourceRequest resources =
+                    createRequest(index, index % 10 == 0 ? Admission.EXCLUSIVE : Admission.RESERVED);
+            simulator.schedule(simulator.chooseDuration(Duration.ofMillis(50)), () -> runQuery(resources, workers));
+        }
+
+        simulator.runUntil("all queries have run", TIMEOUT, () -> finishedCount == QUERY_COUNT);
+        simulator.runUntil(
+                "all permits are free",
+                TIMEOUT,
+                () -> servers.values().stream().allMatch(server -> server.getGrantedCount() == 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKilledOrFrozenWorkerBlocksNeitherAsHolderNorAsServer(boolean isKilled) {
+        startCluster(1);
+        Map<WorkerInfo, Long> workers = servers.keySet().stream().collect(Collectors.toMap(worker -> worker, _ -> 0L));
+        SimulatedTransport holder = network.getProcess("worker-3");
+        CompletableFuture<Void> held =
+                new PermitClient(holder, createRequest(1, Admission.EXCLUSIVE)).acquirePermits(workers);
+        simulator.runUntil("the first query runs", TIMEOUT, held::isDone);
+        CompletableFuture<Void> waiting = new PermitClient(
+                        network.getProcess("worker-5"), createRequest(2, Admission.RESERVED))
+                .acquirePermits(workers);
+        simulator.runFor(Duration.ofMinutes(1));
+        assertThat(waiting).isNotDone();
+
+        if (isKilled) {
+            holder.killProcess();
+        } else {
+            holder.pauseProcess();
+        }
+        simulator.runUntil("the second query runs", Duration.ofSeconds(12), waiting::isDone);
+    }
+
+    private void startCluster(long seed) {
+        simulator = new Simulator(seed);
+        network = new SimulatedNetwork(simulator);
+        network.setConditions(Duration.ofMillis(20), 0);
+        simulator.runFor(Duration.ofSeconds(1));
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            SimulatedTransport process = network.startProcess("worker-" + index);
+            NodeIdentity identity = process.getLocalIdentity();
+            servers.put(
+                    WorkerInfo.createAlive(identity.name(), identity.incarnation(), process.getLocalAddress(), "rack"),
+                    new PermitServer(process, 1L << 30, 1));
+        }
+    }
+
+    /** Some queries are cancelled while they wait. */
+    private void runQuery(ResourceRequest resources, Map<WorkerInfo, Long> workers) {
+        SimulatedTransport coordinator =
+                network.getProcess("worker-" + simulator.getRandom().nextInt(WORKER_COUNT));
+        PermitClient client = new PermitClient(coordinator, resources);
+        CompletableFuture<Void> grant = client.acquirePermits(workers);
+        Runnable finish = () -> {
+            client.close();
+            finishedCount++;
+        };
+        if (simulator.getRandom().nextInt(5) == 0) {
+            simulator.schedule(simulator.chooseDuration(Duration.ofSeconds(3)), finish);
+            return;
+        }
+        int quarterCount = resources.getAdmission() == Admission.EXCLUSIVE ? 4 : 1;
+        grant.thenRun(() -> coordinator.execute(() -> {
+            workers.keySet()
+                    .forEach(worker -> assertThat(runningQuarters.merge(worker, quarterCount, Integer::sum))
+                            .isLessThanOrEqualTo(4));
+            simulator.schedule(simulator.chooseDuration(Duration.ofSeconds(2)), () -> {
+                workers.keySet().forEach(worker -> runningQuarters.merge(worker, -quarterCount, Integer::sum));
+                finish.run();
+            });
+        }));
+    }
+
+    private static ResourceRequest createRequest(int permitId, Admission admission) {
+        return ResourceRequest.newBuilder()
+                .setPermitId(permitId)
+                .setRoleId(permitId % 3)
+                .setAdmission(admission)
+                .build();
+    }
+}
