@@ -46,6 +46,9 @@ public interface MetadataService {
      */
     CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout);
 
+    /** Announces changes that an open transaction will commit, so that their files stay replicated meanwhile. Never blocks. */
+    default void announceChanges(List<? extends Change> changes) {}
+
     /** Aborts the write in the background, unless it has been committed. Never blocks or throws. */
     void abortWrite(long writeId);
 

@@ -66,13 +66,9 @@ public final class ReplicaDirectory {
     /**
      * Records that the directory belongs to clusterId from now on, and returns the least write id from which all its files
      * are known to be of that cluster. The files that were there before may be of another.
-     *
-     * @param clusterId 0 while the cluster has no id
      */
     public long claimForCluster(long clusterId) throws IOException {
-        if (clusterId == 0) {
-            return Long.MAX_VALUE;
-        }
+
         String prefix = clusterId + " ";
         String owner = Files.exists(ownerFile) ? Files.readString(ownerFile).strip() : "";
         if (!owner.startsWith(prefix)) {

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Refuses a commit that relies on replicas which their workers no longer confirm. Its methods block. */
 final class CommitGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(CommitGuard.class);
+
     private final Peers peers;
     private final ReplicaCopier copier;
 
@@ -42,16 +48,9 @@ final class CommitGuard {
      */
     void checkNewFiles(List<NewFile> files, Map<Long, MembershipView> initialViews, Duration timeout) {
         MembershipView view = peers.membership().getView();
-        Map<HolderGroup, List<FileIdentity>> filesByGroup = new HashMap<>();
-        for (NewFile file : files) {
-            filesByGroup
-                    .computeIfAbsent(
-                            new HolderGroup(FileIds.getWriteId(file.fileId()), file.workerNames()),
-                            _ -> new ArrayList<>())
-                    .add(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
-        }
+
         Map<HolderGroup, Map<String, CompletableFuture<?>>> confirmations = new HashMap<>();
-        filesByGroup.forEach((group, groupFiles) -> {
+        groupFiles(files).forEach((group, groupFiles) -> {
             MembershipView initialView = initialViews.get(group.writeId);
             List<String> unchangedNames = group.names.stream()
                     .filter(name -> initialView != null && hasRunSince(initialView, view, name))
@@ -62,6 +61,30 @@ final class CommitGuard {
         });
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         confirmations.forEach((group, futures) -> checkConfirmedCount(group, futures, deadlineNanos));
+    }
+
+    /**
+     * Asks the running holders that have restarted since initialView to confirm files, unless confirmedIncarnations has
+     * their current incarnation, and adds those that do so.
+     */
+    void restoreFiles(Collection<NewFile> files, MembershipView initialView, Map<String, Long> confirmedIncarnations) {
+        MembershipView view = peers.membership().getView();
+        for (WorkerInfo worker : view.getAvailableWorkers()) {
+            String name = worker.name();
+            if (!hasRunSince(initialView, view, name)
+                    && confirmedIncarnations.getOrDefault(name, 0L) != worker.incarnation()) {
+                try {
+                    groupFiles(files).forEach((group, groupFiles) -> {
+                        if (group.names.contains(name)) {
+                            Futures.awaitResult(copier.requestConfirmation(name, groupFiles, group.names));
+                        }
+                    });
+                    confirmedIncarnations.put(name, worker.incarnation());
+                } catch (NyalaException e) {
+                    LOG.debug("Worker {} cannot restore the files of an open write: {}", name, e.getMessage());
+                }
+            }
+        }
     }
 
     /** Throws unless a remaining worker confirms the files of each replica set that removedNames belong to. */
@@ -126,6 +149,15 @@ final class CommitGuard {
                                     .formatted(confirmedCount, getRequiredCount(group), String.join("; ", problems)))
                     .withHint("Nothing was changed. The transaction might succeed if retried.");
         }
+    }
+
+    private static Map<HolderGroup, List<FileIdentity>> groupFiles(Collection<NewFile> files) {
+        return files.stream()
+                .collect(Collectors.groupingBy(
+                        file -> new HolderGroup(FileIds.getWriteId(file.fileId()), file.workerNames()),
+                        Collectors.mapping(
+                                file -> new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()),
+                                Collectors.toList())));
     }
 
     private int getRequiredCount(HolderGroup group) {

@@ -16,6 +16,7 @@ import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaPlacement;
+import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -88,15 +89,9 @@ final class FileDeleter {
      * may have committed are kept.
      */
     void reclaimFiles() {
+        long firstWriteId = claimDirectory();
         LongSet unreferencedIds = directory.copyFileIds();
         MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
-        long firstWriteId;
-        try {
-            firstWriteId = directory.claimForCluster(
-                    ((MetadataState) snapshot).getLineage().getClusterId());
-        } catch (IOException e) {
-            throw StorageErrors.createWriteError(e);
-        }
         IntSet storedSetIds = new IntOpenHashSet();
         for (Manifest manifest : FileLists.listManifests(snapshot)) {
             for (int index = 0; index < manifest.getFileCount(); index++) {
@@ -141,6 +136,22 @@ final class FileDeleter {
                 dueNanosByReleasedSetId.putIfAbsent(setId, clock.getNanos() + RETRY_DELAY.toNanos());
             }
         });
+    }
+
+    /** Waits until the cluster has an id. Returns the least write id from which all local files are of this cluster. */
+    private long claimDirectory() {
+        while (true) {
+            long clusterId =
+                    ((MetadataState) peers.awaitCurrentSnapshot()).getLineage().getClusterId();
+            try {
+                if (clusterId != 0) {
+                    return directory.claimForCluster(clusterId);
+                }
+            } catch (IOException e) {
+                throw StorageErrors.createWriteError(e);
+            }
+            Throttle.sleepFor(RETRY_DELAY);
+        }
     }
 
     private void deleteUncommittedFiles(FileDeletion.ClosedWrite write) {

@@ -4,6 +4,7 @@ import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.NewFile;
@@ -12,10 +13,13 @@ import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /** The metadata service for everything that commits data files or removes workers: commits pass CommitGuard first. */
@@ -27,6 +31,10 @@ public final class GuardedMetadataService implements MetadataService {
     private final MetadataService delegate;
     private final CommitGuard guard;
     private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
+    private final Map<Long, Queue<NewFile>> announcedFilesByWriteId = new ConcurrentHashMap<>();
+
+    /** The incarnation of each holder that has confirmed the announced files of a write, by write id. */
+    private final Map<Long, Map<String, Long>> confirmationsByWriteId = new HashMap<>();
 
     public GuardedMetadataService(Peers peers, ReplicaCopier copier) {
         this.peers = peers;
@@ -40,6 +48,31 @@ public final class GuardedMetadataService implements MetadataService {
         long writeId = delegate.beginWrite(timeout);
         initialViewsByWriteId.put(writeId, view);
         return writeId;
+    }
+
+    @Override
+    public void announceChanges(List<? extends Change> changes) {
+        changes.stream()
+                .flatMap(change -> listNewFiles(change).stream())
+                .forEach(file -> announcedFilesByWriteId
+                        .computeIfAbsent(FileIds.getWriteId(file.fileId()), _ -> new ConcurrentLinkedQueue<>())
+                        .add(file));
+    }
+
+    /**
+     * Has each holder that restarted during an open transaction fetch the files of it that it has lost. It cannot find them
+     * missing by itself, since the metadata does not list them yet. For one thread.
+     */
+    public void restoreAnnouncedFiles() {
+        announcedFilesByWriteId.keySet().retainAll(initialViewsByWriteId.keySet());
+        confirmationsByWriteId.keySet().retainAll(announcedFilesByWriteId.keySet());
+        announcedFilesByWriteId.forEach((writeId, files) -> {
+            MembershipView initialView = initialViewsByWriteId.get(writeId);
+            if (initialView != null) {
+                guard.restoreFiles(
+                        files, initialView, confirmationsByWriteId.computeIfAbsent(writeId, _ -> new HashMap<>()));
+            }
+        });
     }
 
     @Override

@@ -91,6 +91,7 @@ public final class Maintenance {
         startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
         startPolling("repair", mover::moveReplicaSets);
+        startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
         startPolling("deletion", deleter::deleteReleasedSets);
         startLoop(
                 "compaction",

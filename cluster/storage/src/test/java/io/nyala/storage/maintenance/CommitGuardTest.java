@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileIds;
-import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.WriteStatistics;
@@ -22,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Worker d commits files that a, b and c hold, and removes workers. */
 class CommitGuardTest {
     private final TestWorkers workers;
-    private final MetadataService metadata;
+    private final GuardedMetadataService metadata;
 
     CommitGuardTest(@TempDir Path root) {
         workers = new TestWorkers(root, "a", "b", "c", "d");
@@ -58,6 +57,20 @@ class CommitGuardTest {
         commitFile(file);
 
         assertThat(holdersAtCommit).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void fileOfAnOpenTransactionSurvivesTheReplacementOfEveryDiskInTurn() {
+        NewFile file = workers.storeFile(beginWrite(), "a", "b", "c");
+        metadata.announceChanges(
+                List.of(new Change.AddFiles(TestWorkers.TABLE_ID, List.of(file), WriteStatistics.EMPTY)));
+        for (String name : List.of("a", "b", "c", "a")) {
+            workers.restartWithEmptyDisk(name);
+            metadata.restoreAnnouncedFiles();
+            assertThat(workers.findHolders(file.fileId())).containsExactly("a", "b", "c");
+        }
+
+        commitFile(file);
     }
 
     @Test

@@ -182,6 +182,7 @@ public final class Transaction {
         changedSnapshot = newSnapshot;
         baseSnapshot = committedSnapshot;
         changes.addAll(newChanges);
+        metadata.announceChanges(newChanges);
     }
 
     Map<Integer, InsertBuffer> getInsertBuffers() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.cli.NyalaCommand;
+import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -119,6 +120,31 @@ class ReplicaLifecycleTest {
                 cluster.waitUntilDiskMatchesMetadata(faultyName);
             }
             assertThat(cluster.listStoredFiles(faultyName)).hasSize(14);
+        }
+    }
+
+    @Test
+    void replicasThatNoWorkerConfirmsDoNotCountForRemovalOrSystemFiles() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of())) {
+            List<String> expectedSums = cluster.createShipments();
+            String lastName = cluster.getName(2);
+            cluster.nodes().killNodes(cluster.getName(0), cluster.getName(1), lastName);
+            for (String name : List.of(cluster.getName(0), cluster.getName(1))) {
+                FileTrees.deleteTree(cluster.getFileDirectory(name));
+            }
+            cluster.nodes().startNodes(cluster.getName(0), cluster.getName(1));
+            waitUntil(
+                    "the stopped worker is dead",
+                    () -> cluster.query("SELECT name FROM system.nodes WHERE state = 'dead'")
+                            .equals(List.of(lastName)));
+
+            assertThat(cluster.query("SELECT DISTINCT replica_count, live_replica_count FROM system.files"))
+                    .containsExactly("3|0");
+            assertThat(removeWorker(cluster, lastName)).isNotZero();
+
+            cluster.nodes().startNodes(lastName);
+            cluster.waitUntilEveryFileHasLiveReplicas(3);
+            assertThat(cluster.query(SUM_QUERY)).isEqualTo(expectedSums);
         }
     }
 
