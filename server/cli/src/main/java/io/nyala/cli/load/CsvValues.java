@@ -52,6 +52,10 @@ final class CsvValues {
         return COMMA_NUMBER.matcher(field).matches();
     }
 
+    static boolean isGroupedNumber(String field) {
+        return field.indexOf(',') >= 0 && GROUPED_NUMBER.matcher(field).matches();
+    }
+
     static boolean isYearLastDate(String field) {
         // The ISO notation is by far the most common, and has digits in the first four positions.
         return field.length() > 4
@@ -70,7 +74,7 @@ final class CsvValues {
 
     private String normalizeNumber(String field) {
         if (!options.hasDecimalComma) {
-            return field.indexOf(',') >= 0 && GROUPED_NUMBER.matcher(field).matches() ? field.replace(",", "") : field;
+            return isGroupedNumber(field) ? field.replace(",", "") : field;
         } else if (isCommaNumber(field)) {
             return field.replaceAll("[. \u00A0\u202F]", "").replace(',', '.');
         } else if (field.contains(".")) {

@@ -8,6 +8,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 final class DecimalSpellings {
     private static final int MAX_REMEMBERED_COUNT = 8192;
 
+    /** Added to a remembered scale, so that +1 and 1 are two spellings. */
+    private static final int PLUS_SIGN_OFFSET = 1 << 24;
+
     /** The number of fractional digits with which each value was written, by a hash of the value. */
     private final Long2IntMap scalesByValue = new Long2IntOpenHashMap();
 
@@ -39,7 +42,7 @@ final class DecimalSpellings {
         minScale = Math.min(minScale, scale);
         maxScale = Math.max(maxScale, scale);
         hasPaddedFraction |= scale > 1 && text.endsWith("0");
-        rememberScale(valueHash, scale, true);
+        rememberScale(valueHash, text.startsWith("+") ? scale + PLUS_SIGN_OFFSET : scale, true);
         return true;
     }
 

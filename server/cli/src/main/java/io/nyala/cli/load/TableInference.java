@@ -82,6 +82,8 @@ final class TableInference {
             type = parquetType;
         } else if (parquetType != null && isNumber(parquetType) && isNumber(textType)) {
             type = parquetType.kind().isFloatingPoint() ? parquetType : findCommonType(name, parquetType, textType);
+        } else if (DataType.DATE.equals(parquetType) && textType.equals(DataType.TIMESTAMP)) {
+            type = textType;
         } else if (parquetType != null) {
             // Inference gives text for the notations of arrays, UUIDs and so on, and for codes such as 007.
             type = isNumber(parquetType) ? DataType.TEXT : parquetType;

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -58,8 +59,8 @@ final class TextTypeInference {
     private final Set<Syntax> candidates = EnumSet.allOf(Syntax.class);
     private final LongSet seenShapes = new LongOpenHashSet();
     private final DecimalSpellings spellings = new DecimalSpellings();
+    private final Set<String> directoryTexts = new HashSet<>();
     private boolean hasValue;
-    private boolean isDirectoryLevel;
     private String previousField = "";
 
     /** The value that ruled out the last candidate. */
@@ -78,8 +79,9 @@ final class TextTypeInference {
     }
 
     void addDirectoryValue(String text) {
-        isDirectoryLevel = true;
-        addField(text);
+        if (!values.isNullMarker(text.strip()) && directoryTexts.add(text)) {
+            addField(text);
+        }
     }
 
     /** Adds a CSV field, in the regional notations that the options allow. */
@@ -109,7 +111,6 @@ final class TextTypeInference {
         }
         candidates.retainAll(other.candidates);
         hasValue |= other.hasValue;
-        isDirectoryLevel |= other.isDirectoryLevel;
         spellings.mergeSpellings(other.spellings, isSameFile);
     }
 
@@ -117,7 +118,7 @@ final class TextTypeInference {
     Optional<String> explainText() {
         if (!candidates.isEmpty()) {
             return hasValue && getType().equals(DataType.TEXT)
-                    ? Optional.of("is text, because a number type could merge values such as 1.1 and 1.10; "
+                    ? Optional.of("is text, because another type could merge values such as 1.1 and 1.10; "
                             + "create the table first if they are the same")
                     : Optional.empty();
         }
@@ -128,6 +129,8 @@ final class TextTypeInference {
             reason = "see --null '" + firstText + "'";
         } else if (firstText.contains(",") && CsvValues.isCommaNumber(firstText)) {
             reason = "see --decimal-comma";
+        } else if (CsvValues.isGroupedNumber(firstText)) {
+            reason = "create the table first to read it as a number";
         } else if (CsvValues.isYearLastDate(firstText)) {
             reason = "see --date-order";
         }
@@ -139,10 +142,16 @@ final class TextTypeInference {
             return DataType.TEXT;
         }
         Syntax syntax = candidates.iterator().next();
-        if (NUMBERS.contains(syntax) && (spellings.mayMerge() || (isDirectoryLevel && spellings.hasMixedScales()))) {
+        if (NUMBERS.contains(syntax)
+                && (spellings.mayMerge() || (!directoryTexts.isEmpty() && spellings.hasMixedScales()))) {
             return DataType.TEXT;
         }
-        return syntax == Syntax.DECIMAL ? spellings.getNumericType() : syntax.type;
+        DataType type = syntax == Syntax.DECIMAL ? spellings.getNumericType() : syntax.type;
+        long partitionCount = directoryTexts.stream()
+                .map(text -> ExactText.parseValue(type, values.normalizeValue(type, text.strip())))
+                .distinct()
+                .count();
+        return partitionCount < directoryTexts.size() ? DataType.TEXT : type;
     }
 
     private void addValue(String text) {

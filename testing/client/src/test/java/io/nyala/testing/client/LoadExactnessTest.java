@@ -40,6 +40,7 @@ class LoadExactnessTest extends LoadTestBase {
             value = {
                 "1.1 1.10 1.2|text|1.1 1.10 1.2",
                 "1 1.0|text|1 1.0",
+                "1 +1|text|1 +1",
                 "1.2 1.10|numeric|1.2 1.10",
                 "1.0 2.25 -0.0|numeric(18,2)|1.00 2.25 0.00",
                 "1.10 NaN 1.1|text|1.10 NaN 1.1",
@@ -76,6 +77,13 @@ class LoadExactnessTest extends LoadTestBase {
         assertLoadSucceeds(directory, "--create");
         assertThat(query("SELECT * FROM t ORDER BY 1"))
                 .containsExactly("1.0|7|null|null|1.1", "2.5|007|1.5|3.0|1.10", "3.0|8|1.50|3.0|1.2");
+    }
+
+    @Test
+    void keepsDirectoriesApart() throws Exception {
+        writeText("day=2026-01-01/flag=true/a.csv", "id\n1\n");
+        writeText("day=2026-1-1/flag=True/a.csv", "id\n2\n");
+        assertThat(assertLoadSucceeds(directory, "--create")).contains("day text, flag text");
     }
 
     @Test
