@@ -12,13 +12,11 @@ import org.slf4j.LoggerFactory;
 final class AcceptorHandshake extends Handshake {
     private static final Logger LOG = LoggerFactory.getLogger(AcceptorHandshake.class);
 
-    private final NettyTransport transport;
     private Registration deadline = () -> {};
     private boolean answered;
 
-    AcceptorHandshake(ClusterSecret secret, NettyTransport transport) {
-        super(secret);
-        this.transport = transport;
+    AcceptorHandshake(NettyTransport transport) {
+        super(transport);
     }
 
     @Override
@@ -34,7 +32,7 @@ final class AcceptorHandshake extends Handshake {
             return;
         }
         answered = true;
-        if (message.getProtocolVersion() != PROTOCOL_VERSION || !verifyProof(INITIATOR_ROLE, message)) {
+        if (findProtocolVersion(message).isEmpty() || !verifyProof(INITIATOR_ROLE, message)) {
             LOG.warn("Refused a connection from {}: it did not prove the cluster secret", channel.remoteAddress());
             sendMessage(
                             channel,
@@ -77,7 +75,7 @@ final class AcceptorHandshake extends Handshake {
         connection.attachChannel(channel);
         sendMessage(channel, createProof(ACCEPTOR_ROLE, transport.getLocalIdentity(), lane, message.getNonce()));
         if (channel.isActive()) {
-            connection.establish(new NodeIdentity(message.getName(), message.getIncarnation()));
+            establishConnection(connection, message);
         } else {
             connection.close("closed during the handshake");
         }

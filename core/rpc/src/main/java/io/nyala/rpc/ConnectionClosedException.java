@@ -13,6 +13,8 @@ public final class ConnectionClosedException extends NyalaException {
         PEER_GONE,
         /** The peer was silent for the silence timeout. */
         SILENCE,
+        /** The disks of the two nodes belong to different clusters. */
+        OTHER_CLUSTER,
         /** One side closed the connection, the handshake failed, or the network reported an error. */
         CLOSED
     }

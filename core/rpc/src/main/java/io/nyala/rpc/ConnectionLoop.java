@@ -1,5 +1,6 @@
 package io.nyala.rpc;
 
+import java.util.function.Consumer;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -40,8 +41,8 @@ final class ConnectionLoop {
         }
     }
 
-    void closeConnections(String reason) {
-        connections.forEach(connection -> connection.close(reason));
+    void forEachConnection(Consumer<NettyConnection> action) {
+        connections.forEach(action);
     }
 
     private void tickConnections(long stepNanos) {

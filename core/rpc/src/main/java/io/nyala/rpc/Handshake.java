@@ -1,5 +1,6 @@
 package io.nyala.rpc;
 
+import java.util.OptionalInt;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -14,9 +15,9 @@ import java.util.HexFormat;
 /**
  * Mutual proof of the cluster secret. The acceptor sends a nonce; the initiator answers with its identity, its own nonce
  * and a proof; only then does the acceptor reveal its identity and its proof. No frame is decoded before that.
+ * Both sides use the highest protocol version that they share, and refuse a peer of another cluster.
  */
 abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
-    static final int PROTOCOL_VERSION = 2;
     static final String DECODER_NAME = "handshake-frames";
     static final String HANDLER_NAME = "handshake";
     static final String INITIATOR_ROLE = "handshake initiator";
@@ -25,11 +26,11 @@ abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int NONCE_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final ClusterSecret secret;
+    final NettyTransport transport;
     private final ByteString nonce;
 
-    Handshake(ClusterSecret secret) {
-        this.secret = secret;
+    Handshake(NettyTransport transport) {
+        this.transport = transport;
         byte[] nonceBytes = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonceBytes);
         this.nonce = ByteString.copyFrom(nonceBytes);
@@ -50,7 +51,8 @@ abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
     final HandshakeMessage.Builder createMessage() {
         return HandshakeMessage.newBuilder()
-                .setProtocolVersion(PROTOCOL_VERSION)
+                .setMinProtocolVersion(transport.protocolRange.minVersion())
+.setMaxProtocolVersion(transport.protocolRange.maxVersion())
                 .setNonce(nonce);
     }
 
@@ -58,7 +60,8 @@ abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         HandshakeMessage.Builder message = createMessage()
                 .setName(identity.name())
                 .setIncarnation(identity.incarnation())
-                .setLane(lane.ordinal());
+                .setClusterId(transport.getClusterIdentity().getId())
+.setLane(lane.ordinal());
         return message.setProof(ByteString.copyFrom(computeProof(role, peerNonce, message.build())))
                 .build();
     }
@@ -69,6 +72,27 @@ abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         return MessageDigest.isEqual(expectedProof, message.getProof().toByteArray());
     }
 
+    static ProtocolRange readProtocolRange(HandshakeMessage message) {
+        int maxVersion = message.getMaxProtocolVersion();
+        return new ProtocolRange(message.getMinProtocolVersion() == 0 ? maxVersion : message.getMinProtocolVersion(), maxVersion);
+    }
+
+    final OptionalInt findProtocolVersion(HandshakeMessage message) {
+        return transport.protocolRange.findCommonVersion(readProtocolRange(message));
+    }
+
+    /** Opens connection to the sender of message, whose proof is verified, unless it is of another cluster. */
+    final void establishConnection(NettyConnection connection, HandshakeMessage message) {
+        connection.setPeer(
+                new NodeIdentity(message.getName(), message.getIncarnation()),
+                message.getClusterId(),
+                findProtocolVersion(message).orElseThrow());
+        transport.checkCluster(connection);
+        if (connection.isOpen()) {
+            connection.establish();
+        }
+    }
+
     static ChannelFuture sendMessage(Channel channel, HandshakeMessage message) {
         byte[] bytes = message.toByteArray();
         ByteBuf buffer = channel.alloc().buffer(Frame.LENGTH_BYTES + bytes.length);
@@ -77,6 +101,6 @@ abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
     private byte[] computeProof(String role, ByteString receiverNonce, HandshakeMessage message) {
         String purpose = role + " " + HexFormat.of().formatHex(receiverNonce.toByteArray());
-        return secret.computeCode(purpose, message.toByteArray());
+        return transport.getSecret().computeCode(purpose, message.toByteArray());
     }
 }

@@ -18,13 +18,12 @@ final class InitiatorHandshake extends Handshake {
     private boolean challenged;
 
     InitiatorHandshake(
-            ClusterSecret secret,
-            NodeIdentity identity,
+NettyTransport transport,
             ConnectionPool.Target target,
             NettyConnection connection,
             ConnectionPool pool) {
-        super(secret);
-        this.identity = identity;
+        super(transport);
+        this.identity = transport.getLocalIdentity();
         this.target = target;
         this.connection = connection;
         this.pool = pool;
@@ -32,9 +31,9 @@ final class InitiatorHandshake extends Handshake {
 
     @Override
     void handleMessage(Channel channel, HandshakeMessage message) {
-        if (message.getProtocolVersion() != PROTOCOL_VERSION) {
-            failHandshake("the peer has protocol version %d, and this node has version %d"
-                    .formatted(message.getProtocolVersion(), PROTOCOL_VERSION));
+        if (findProtocolVersion(message).isEmpty()) {
+            failHandshake("the peer speaks protocol %s, and this node speaks %s"
+                    .formatted(readProtocolRange(message), transport.protocolRange));
         } else if (!challenged) {
             challenged = true;
             sendMessage(channel, createProof(INITIATOR_ROLE, identity, target.lane(), message.getNonce()));
@@ -43,7 +42,7 @@ final class InitiatorHandshake extends Handshake {
         } else if (!verifyProof(ACCEPTOR_ROLE, message)) {
             failHandshake("the peer did not prove the cluster secret");
         } else {
-            completeHandshake(new NodeIdentity(message.getName(), message.getIncarnation()));
+            completeHandshake(message);
         }
     }
 
@@ -62,12 +61,12 @@ final class InitiatorHandshake extends Handshake {
         }
     }
 
-    private void completeHandshake(NodeIdentity peer) {
-        ConnectionClosedException mismatch = target.checkPeer(peer);
+    private void completeHandshake(HandshakeMessage message) {
+        ConnectionClosedException mismatch = target.checkPeer(new NodeIdentity(message.getName(), message.getIncarnation()));
         if (mismatch != null) {
             connection.close(mismatch);
         } else if (connection.isOpen()) {
-            connection.establish(peer);
+            establishConnection(connection, message);
             pool.shareConnection(target, connection);
         }
     }

@@ -44,6 +44,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final PendingRequests pendingRequests = new PendingRequests();
     private final CloseListeners closeListeners = new CloseListeners();
     private volatile @Nullable NodeIdentity peer;
+    private volatile long peerClusterId;
+    private volatile int protocolVersion;
     private @Nullable Channel channel;
 
     private long lastWriteNanos = System.nanoTime();
@@ -70,9 +72,24 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
-    /** Ends the handshake: takes over the channel's inbound frames, and writes the queued ones. */
-    void establish(NodeIdentity peerIdentity) {
+    /** Records what the handshake has verified. */
+    void setPeer(NodeIdentity peerIdentity, long clusterId, int commonProtocolVersion) {
         peer = peerIdentity;
+        peerClusterId = clusterId;
+        protocolVersion = commonProtocolVersion;
+    }
+
+    long getPeerClusterId() {
+        return peerClusterId;
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return protocolVersion;
+    }
+
+    /** Ends the handshake: takes over the channel's inbound frames, and writes the queued ones. */
+    void establish() {
         silenceTimer.resetSilence();
         Channel established = Objects.requireNonNull(channel);
         established.pipeline().replace(Handshake.HANDLER_NAME, "connection", this);

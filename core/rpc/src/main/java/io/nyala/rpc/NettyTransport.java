@@ -1,5 +1,10 @@
 package io.nyala.rpc;
 
+import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -25,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An RpcTransport over TCP with one listening port, one control event loop, and a few event loops for data. */
 public final class NettyTransport implements RpcTransport, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
+
+    final ProtocolRange protocolRange;
+    private final ClusterIdentity clusterIdentity = new ClusterIdentity();
+    private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
     private final TransportConfig config;
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup dataGroup;
@@ -46,9 +56,10 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
 
     private volatile NodeIdentity identity;
     private volatile NodeAddress localAddress;
-    private volatile boolean closed;
+    private volatile @Nullable String disconnectReason;
 
-    private NettyTransport(TransportConfig config) {
+    private NettyTransport(TransportConfig config, ProtocolRange protocolRange) {
+this.protocolRange = protocolRange;
         this.config = config;
         TlsConfig tls = config.tls();
         serverTls = tls == null ? null : tls.createServerContext();
@@ -63,7 +74,12 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
 
     /** Starts to listen. The first incarnation is the wall-clock time in milliseconds. */
     public static NettyTransport start(TransportConfig config) {
-        NettyTransport transport = new NettyTransport(config);
+        return start(config, ProtocolRange.SUPPORTED);
+    }
+
+    static NettyTransport start(TransportConfig config, ProtocolRange protocolRange) {
+        NettyTransport transport = new NettyTransport(config, protocolRange);
+        transport.clusterIdentity.addListener(() -> transport.forEachConnection(transport::checkCluster));
         try {
             transport.bindPort();
         } catch (RuntimeException e) {
@@ -81,6 +97,17 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     @Override
     public NodeAddress getLocalAddress() {
         return localAddress;
+    }
+
+    @Override
+    public ClusterIdentity getClusterIdentity() {
+        return clusterIdentity;
+    }
+
+    @Override
+    public void disconnect(String reason) {
+        disconnectReason = reason;
+        closeConnections(reason);
     }
 
     @Override
@@ -117,11 +144,28 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     /** Closes the port and all connections, and waits for the event loops to end. */
     @Override
     public void close() {
-        closed = true;
-        closeConnections("node " + config.name() + " is stopping");
+        disconnect("node " + config.name() + " is stopping");
         var controlShutdown = controlGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
         dataGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         controlShutdown.awaitUninterruptibly();
+    }
+
+    ClusterSecret getSecret() {
+        return config.secret();
+    }
+
+    /** Closes connection if its peer is of another cluster. */
+    void checkCluster(NettyConnection connection) {
+        long peerClusterId = connection.getPeerClusterId();
+        ConnectionClosedException mismatch = peerClusterId == ClusterIdentity.UNKNOWN
+                ? null
+                : clusterIdentity.checkPeer(connection.getPeer().name(), peerClusterId);
+        if (mismatch != null) {
+            connection.close(mismatch);
+            if (loggedRefusals.add(connection.getPeer().toString())) {
+                LOG.error("Refusing a node of another cluster: {}", mismatch.getMessage());
+            }
+        }
     }
 
     Duration getSilenceTimeout() {
@@ -137,8 +181,9 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     NettyConnection createConnection(ConnectionLoop loop, String peerAddress) {
         NettyConnection connection = new NettyConnection(loop, router, peerAddress, config.silenceTimeout());
         connection.start();
-        if (closed) {
-            connection.close("node " + config.name() + " is stopping");
+        String reason = disconnectReason;
+        if (reason != null) {
+            connection.close(reason);
         }
         return connection;
     }
@@ -154,7 +199,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
                             channel.pipeline()
                                     .addLast(configureTls(serverTls.newHandler(channel.alloc(), tlsExecutor)));
                         }
-                        new AcceptorHandshake(config.secret(), NettyTransport.this).install(channel);
+                        new AcceptorHandshake(NettyTransport.this).install(channel);
                     }
                 });
         Channel serverChannel = EventLoops.bindServer(bootstrap, config.bindHost(), config.port());
@@ -169,8 +214,12 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     }
 
     private void closeConnections(String reason) {
-        controlLoop.closeConnections(reason);
-        dataLoops.forEach(loop -> loop.closeConnections(reason));
+        forEachConnection(connection -> connection.close(reason));
+    }
+
+    private void forEachConnection(Consumer<NettyConnection> action) {
+        controlLoop.forEachConnection(action);
+        dataLoops.forEach(loop -> loop.forEachConnection(action));
     }
 
     private Connection openConnection(ConnectionPool.Target target) {
@@ -213,7 +262,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
                                     .addLast(configureTls(clientTls.newHandler(
                                             channel.alloc(), target.address().host(), address.getPort(), tlsExecutor)));
                         }
-                        new InitiatorHandshake(config.secret(), identity, target, connection, pool).install(channel);
+                        new InitiatorHandshake(NettyTransport.this, target, connection, pool).install(channel);
                     }
                 })
                 .connect(address);

@@ -18,6 +18,11 @@ public interface RpcTransport {
     /** Returns the address at which peers reach this process. */
     NodeAddress getLocalAddress();
 
+    ClusterIdentity getClusterIdentity();
+
+    /** Closes every connection, and every later one too. */
+    void disconnect(String reason);
+
     /** Continues under a higher incarnation, and closes every connection of the former one. */
     void setIncarnation(long incarnation);
 

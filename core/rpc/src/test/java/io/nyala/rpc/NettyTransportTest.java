@@ -101,6 +101,39 @@ class NettyTransportTest {
     }
 
     @Test
+    void refusesAnotherClusterAlsoOnAConnectionThatPrecedesTheId() {
+        server.getClusterIdentity().setId(1);
+        Connection earlier = client.getConnection(server.getLocalAddress(), Lane.CONTROL);
+        requestEcho(earlier, new byte[1]);
+        long receivedBytes = server.getReceivedBytes(ECHO_TYPE);
+        client.getClusterIdentity().setId(2);
+        assertThat(earlier.isOpen()).isFalse();
+        Connection later = client.getConnection(server.getLocalAddress(), Lane.CONTROL);
+        assertThat(catchRequestError(later, ECHO_TYPE, TIMEOUT))
+                .hasMessageContaining("server belongs to cluster 0000000000000001");
+        assertThat(server.getReceivedBytes(ECHO_TYPE)).isEqualTo(receivedBytes);
+    }
+
+    @Test
+    void usesTheHighestCommonProtocolVersionAndRefusesDisjointRanges() {
+        int version = ProtocolRange.SUPPORTED.maxVersion();
+        NettyTransport nextRelease =
+                NettyTransport.start(TransportConfig.forLoopback("next"), new ProtocolRange(version, version + 1));
+        NettyTransport laterRelease =
+                NettyTransport.start(TransportConfig.forLoopback("later"), new ProtocolRange(version + 1, version + 2));
+        transports.addAll(List.of(nextRelease, laterRelease));
+        Connection connection = nextRelease.getConnection(server.getLocalAddress(), Lane.CONTROL);
+        requestEcho(connection, new byte[1]);
+        assertThat(connection.getProtocolVersion()).isEqualTo(version);
+        Connection newer = nextRelease.getConnection(laterRelease.getLocalAddress(), Lane.CONTROL);
+        assertThat(catchRequestError(newer, 200, TIMEOUT).getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+        assertThat(newer.getProtocolVersion()).isEqualTo(version + 1);
+        Connection refused = laterRelease.getConnection(server.getLocalAddress(), Lane.CONTROL);
+        assertThat(catchRequestError(refused, ECHO_TYPE, TIMEOUT))
+                .hasMessageContaining("this node speaks versions " + (version + 1) + " to " + (version + 2));
+    }
+
+    @Test
     void refusesAnotherSecret() {
         NettyTransport otherCluster = startTransport(
                 TransportConfig.forLoopback("other").withSecurity(new ClusterSecret("another-cluster-secret"), null));

@@ -1,5 +1,6 @@
 package io.nyala.testing.simulation;
 
+import io.nyala.rpc.ProtocolRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -36,6 +37,7 @@ final class SimulatedConnection implements Connection {
     private final List<Consumer<SimulatedConnection>> queuedFrames = new ArrayList<>();
     private @Nullable SimulatedConnection peerEnd;
     private @Nullable NodeIdentity peer;
+    private long peerClusterId;
     private int watchCount;
 
     private SimulatedConnection(SimulatedTransport process, String peerName) {
@@ -51,13 +53,29 @@ final class SimulatedConnection implements Connection {
                 new SimulatedConnection(process, target.address().host());
         NodeIdentity identity = process.getLocalIdentity();
         initiator.addCloseListener(_ -> process.pool.removeConnection(target, initiator));
-        initiator.link.transmit(() -> initiator.acceptAtPeer(identity, target));
+        if (process.isDisconnected()) {
+            initiator.close("the process is disconnected");
+        } else {
+            initiator.link.transmit(() -> initiator.acceptAtPeer(identity, target));
+        }
         return initiator;
     }
 
     @Override
     public NodeIdentity getPeer() {
         return Objects.requireNonNull(peer, "the handshake has not completed");
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return peer == null ? 0 : ProtocolRange.SUPPORTED.maxVersion();
+    }
+
+    void checkCluster() {
+        ConnectionClosedException mismatch = process.getClusterIdentity().checkPeer(peerName, peerClusterId);
+        if (mismatch != null) {
+            close(mismatch);
+        }
     }
 
     @Override
@@ -149,7 +167,10 @@ final class SimulatedConnection implements Connection {
         acceptor.peer = identity;
         peerProcess.runTask(() -> {
             NodeIdentity peerIdentity = peerProcess.getLocalIdentity();
+            peerClusterId = peerProcess.getClusterIdentity().getId();
+            acceptor.peerClusterId = process.getClusterIdentity().getId();
             acceptor.sendFrame(0, _ -> completeHandshake(peerIdentity, target));
+            acceptor.checkCluster();
         });
     }
 
@@ -157,6 +178,10 @@ final class SimulatedConnection implements Connection {
         ConnectionClosedException mismatch = target.checkPeer(peerIdentity);
         if (mismatch != null) {
             close(mismatch);
+            return;
+        }
+        checkCluster();
+        if (!isOpen()) {
             return;
         }
         peer = peerIdentity;

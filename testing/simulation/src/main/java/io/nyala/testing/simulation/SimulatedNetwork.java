@@ -86,7 +86,7 @@ public final class SimulatedNetwork {
     @Nullable
     SimulatedTransport findRunningProcess(String name) {
         SimulatedTransport process = processes.get(name);
-        return process == null || process.isKilled() ? null : process;
+        return process == null || process.isKilled() || process.isDisconnected() ? null : process;
     }
 
     /** One direction of a connection. */

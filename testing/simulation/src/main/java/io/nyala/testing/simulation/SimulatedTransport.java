@@ -1,5 +1,6 @@
 package io.nyala.testing.simulation;
 
+import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ConnectionPool;
 import io.nyala.rpc.Lane;
@@ -37,6 +38,8 @@ public final class SimulatedTransport implements RpcTransport, Scheduler {
     private final Queue<Runnable> deferredTimers = new ArrayDeque<>();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private NodeIdentity identity;
+    private final ClusterIdentity clusterIdentity = new ClusterIdentity();
+    private boolean disconnected;
     private boolean paused;
     private boolean killed;
 
@@ -44,6 +47,7 @@ public final class SimulatedTransport implements RpcTransport, Scheduler {
         this.network = network;
         this.simulator = network.getSimulator();
         this.identity = identity;
+        clusterIdentity.addListener(() -> List.copyOf(connections).forEach(SimulatedConnection::checkCluster));
         RunningTime runningTime = new RunningTime(simulator, TICK_INTERVAL.multipliedBy(2));
         scheduleRepeating(TICK_INTERVAL, () -> {
             long stepNanos = runningTime.takeStepNanos();
@@ -98,6 +102,21 @@ public final class SimulatedTransport implements RpcTransport, Scheduler {
     @Override
     public NodeAddress getLocalAddress() {
         return SimulatedNetwork.getAddress(identity.name());
+    }
+
+    @Override
+    public ClusterIdentity getClusterIdentity() {
+        return clusterIdentity;
+    }
+
+    @Override
+    public void disconnect(String reason) {
+        disconnected = true;
+        closeConnections(reason);
+    }
+
+    public boolean isDisconnected() {
+        return disconnected;
     }
 
     @Override

@@ -1,0 +1,88 @@
+package io.nyala.rpc;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The id of the cluster that this node's disk belongs to. It is UNKNOWN on an empty disk and on a node without one, and
+ * never changes once it is known. Two nodes with different known ids do not connect. Thread-safe.
+ */
+public final class ClusterIdentity {
+    public static final long UNKNOWN = 0;
+    public static final String FILE_NAME = "cluster-id";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterIdentity.class);
+    private static final String FILE_PREFIX = "format-version 1\ncluster-id ";
+    private static final Pattern FILE_PATTERN = Pattern.compile(FILE_PREFIX + "([0-9a-f]{16})\n");
+
+    private final CompletableFuture<Long> id = new CompletableFuture<>();
+
+    public static String formatId(long clusterId) {
+        return HexFormat.of().toHexDigits(clusterId);
+    }
+
+    public long getId() {
+        return id.getNow(UNKNOWN);
+    }
+
+    /** Ignores UNKNOWN, and throws if another id is already known. */
+    public void setId(long clusterId) {
+        if (clusterId != UNKNOWN && !id.complete(clusterId) && getId() != clusterId) {
+            throw new NyalaException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "the data directory belongs to cluster %s, but the metadata is of cluster %s"
+                            .formatted(formatId(getId()), formatId(clusterId)));
+        }
+    }
+
+    /** Calls listener once, on the thread that makes the id known, or at once if it is known. */
+    public void addListener(Runnable listener) {
+        id.thenRun(listener);
+    }
+
+    /** Returns the reason to close the connection if the peer belongs to another cluster, or else null. */
+    public @Nullable ConnectionClosedException checkPeer(String peerName, long peerClusterId) {
+        long clusterId = getId();
+        return clusterId == UNKNOWN || peerClusterId == UNKNOWN || clusterId == peerClusterId
+                ? null
+                : new ConnectionClosedException(
+                        ConnectionClosedException.Reason.OTHER_CLUSTER,
+                        "the data directory of %s belongs to cluster %s, and that of this node to cluster %s"
+                                .formatted(peerName, formatId(peerClusterId), formatId(clusterId)));
+    }
+
+    /** Reads the id from the file FILE_NAME in directory, or writes it there as soon as it is known. */
+    public void bindDirectory(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            addListener(() -> writeFile(file));
+            return;
+        }
+        Matcher content = FILE_PATTERN.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+        if (!content.matches()) {
+            throw new NyalaException(SqlState.DATA_CORRUPTED, file + " is damaged, or does not have format version 1")
+                    .withHint("Copy it from another node of the same cluster.");
+        }
+        setId(HexFormat.fromHexDigitsToLong(content.group(1)));
+    }
+
+    private void writeFile(Path file) {
+        try {
+            DurableFiles.replaceFile(file, (FILE_PREFIX + formatId(getId()) + "\n").getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            LOG.error("Cannot write {}; the next start tries again: {}", file, e.toString());
+        }
+    }
+}
