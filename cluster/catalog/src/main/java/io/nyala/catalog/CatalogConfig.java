@@ -10,17 +10,14 @@ import java.util.List;
  * @param deletionGracePeriod how long removed files stay on the workers; longer than any query may run
  * @param writeTimeout how long a write may stay open before the catalog aborts it
  * @param snapshotEntryCount the number of log entries after which a snapshot is taken and the log compacted
- * @param forceRecovery whether to serve without hearing from a quorum of the witnesses. If this replica's disk is
- *     outdated, that loses acknowledged commits, so it is only for witnesses that are gone for good.
  */
 public record CatalogConfig(
         Path dataDirectory,
         List<NodeAddress> replicaAddresses,
         Duration deletionGracePeriod,
         Duration writeTimeout,
-        int snapshotEntryCount,
-        boolean forceRecovery) {
+        int snapshotEntryCount) {
     public CatalogConfig(Path dataDirectory, List<NodeAddress> replicaAddresses) {
-        this(dataDirectory, replicaAddresses, Duration.ofHours(2), Duration.ofHours(24), 16_384, false);
+        this(dataDirectory, replicaAddresses, Duration.ofHours(2), Duration.ofHours(24), 16_384);
     }
 }

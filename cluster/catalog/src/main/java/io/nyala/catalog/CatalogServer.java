@@ -1,5 +1,8 @@
 package io.nyala.catalog;
 
+import io.nyala.metadata.proto.RecoveryStatus;
+import java.security.SecureRandom;
+import java.util.List;
 import io.nyala.catalog.raft.RatisLog;
 import io.nyala.catalog.service.CatalogRuntime;
 import io.nyala.catalog.service.CatalogService;
@@ -37,7 +40,7 @@ public final class CatalogServer implements AutoCloseable {
         Path seedFile = config.dataDirectory().resolve(SEED_FILE_NAME);
         MetadataState seed = Files.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
         log = new RatisLog(config, transport, store, executor);
-        service = new CatalogService(config, new CatalogRuntime(transport, store, log, executor, seed, FenceRule.ALL));
+        service = new CatalogService(config, new CatalogRuntime(transport, store, log, executor, seed, new SecureRandom(), FenceRule.ALL));
     }
 
     /**
@@ -75,6 +78,7 @@ public final class CatalogServer implements AutoCloseable {
                             + config.replicaAddresses());
         }
         Files.createDirectories(config.dataDirectory());
+        transport.getClusterIdentity().bindDirectory(config.dataDirectory());
         CatalogServer server = new CatalogServer(config, transport);
         server.log.start(server.service);
         return server;
@@ -87,6 +91,20 @@ public final class CatalogServer implements AutoCloseable {
     /** Whether this replica is the leader and has verified its log. */
     public boolean isServing() {
         return service.isServing();
+    }
+
+    /** Whether this replica leads a cluster without witnesses, such as a new one, to which no worker has connected. */
+    public boolean isAwaitingFirstWorker() {
+        return service.isAwaitingFirstWorker();
+    }
+
+    public RecoveryStatus getRecoveryStatus() {
+        return service.getRecoveryStatus();
+    }
+
+    /** Returns what an operator should look at: logs that were set aside, and peers of another cluster. */
+    public List<String> listAlerts() {
+        return log.listAlerts();
     }
 
     /** Returns the metadata version that this replica has applied. */

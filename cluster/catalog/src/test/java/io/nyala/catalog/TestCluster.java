@@ -128,8 +128,7 @@ final class TestCluster implements AutoCloseable {
                 catalogAddresses,
                 deletionGracePeriod,
                 Duration.ofHours(1),
-                snapshotEntryCount,
-                false);
+                snapshotEntryCount);
         catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index)));
     }
 

@@ -53,7 +53,7 @@ final class Prober {
         return switch (closed.getReason()) {
             case PEER_GONE -> ProbeResult.PROBE_RESULT_GONE;
             case SILENCE -> silence;
-            case CLOSED -> ProbeResult.PROBE_RESULT_UNKNOWN;
+            case OTHER_CLUSTER, CLOSED -> ProbeResult.PROBE_RESULT_UNKNOWN;
         };
     }
 }

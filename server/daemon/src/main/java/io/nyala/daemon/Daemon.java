@@ -1,5 +1,7 @@
 package io.nyala.daemon;
 
+import io.nyala.metadata.proto.RecoveryStatus;
+import java.util.List;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.http.HttpResponse;
@@ -55,6 +57,10 @@ public final class Daemon implements AutoCloseable {
             createdNode.addStatusFields(status);
             return status.build();
         });
+        createdNode.getHaltReason().thenAcceptAsync(this::haltNode, Thread::startVirtualThread);
+        if (createdNode.getHaltReason().isDone()) {
+            return;
+        }
         createdNode.startServing();
         LOG.info(
                 "Started {} {} at {}, with HTTP on port {}",
@@ -76,7 +82,7 @@ public final class Daemon implements AutoCloseable {
     public void close() {
         draining = true;
         Node startedNode = node;
-        if (startedNode != null) {
+        if (startedNode != null && findHaltReason() == null) {
             LOG.info("Draining");
             try {
                 startedNode.drainWork();
@@ -88,15 +94,34 @@ public final class Daemon implements AutoCloseable {
         LOG.info("Stopped");
     }
 
+    /** The process stays, so that the alert is visible and no supervisor restarts it in a loop. */
+    private void haltNode(String reason) {
+        LOG.error("Halted: {}", reason);
+        context.stopModules();
+    }
+
+    private @Nullable String findHaltReason() {
+        Node startedNode = node;
+        return startedNode == null || !startedNode.getHaltReason().isDone() ? null : startedNode.getHaltReason().join();
+    }
+
     private HttpResponse getHealthResponse() {
         Node startedNode = node;
-        String status = draining ? "draining" : startedNode != null && startedNode.isServing() ? "serving" : "starting";
+        String haltReason = findHaltReason();
+        String status = haltReason != null ? "halted" : draining ? "draining" : startedNode != null && startedNode.isServing() ? "serving" : "starting";
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("status", status);
         fields.put("name", context.transport.getLocalIdentity().name());
         fields.put("role", context.settings.getRole().getLabel());
         fields.put("incarnation", context.transport.getLocalIdentity().incarnation());
-        if (startedNode != null) {
+        if (haltReason != null) {
+            fields.put("alerts", List.of(haltReason));
+        } else if (startedNode != null) {
+            RecoveryStatus recovery = startedNode.getRecoveryStatus();
+            fields.put("waiting_for", recovery.getAwaitedNamesList());
+            if (!recovery.getReason().isEmpty()) {
+                fields.put("waiting_reason", recovery.getReason());
+            }
             fields.put(
                     "available_workers",
                     startedNode.getView().getAvailableWorkers().size());
@@ -116,7 +141,13 @@ public final class Daemon implements AutoCloseable {
                     context.certificateExpiry.getEpochSecond());
         }
         Node startedNode = node;
-        if (startedNode != null) {
+        boolean halted = findHaltReason() != null;
+        metrics.addGauge("nyala_halted", "1 if this node's disk is of a fork or of another cluster", halted ? 1 : 0);
+        if (startedNode != null && !halted) {
+            metrics.addGauge(
+                    "nyala_awaited_nodes",
+                    "The nodes without whose answer reads or the catalog cannot go on",
+                    startedNode.getRecoveryStatus().getAwaitedNamesCount());
             metrics.addWorkerCounts(startedNode.getView());
             startedNode.addMetrics(metrics);
         }

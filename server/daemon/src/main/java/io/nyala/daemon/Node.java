@@ -1,5 +1,7 @@
 package io.nyala.daemon;
 
+import io.nyala.metadata.proto.RecoveryStatus;
+import java.util.concurrent.CompletableFuture;
 import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.health.MembershipView;
 import java.io.IOException;
@@ -12,6 +14,16 @@ interface Node {
 
     /** Returns whether the node does its job: a worker accepts queries, a catalog replica follows the log. */
     boolean isServing();
+
+    /** Completes with the reason if the node's disk is of a fork or of another cluster, so that it must not serve. */
+    default CompletableFuture<String> getHaltReason() {
+        return new CompletableFuture<>();
+    }
+
+    /** Returns the nodes that this one waits for, and why. */
+    default RecoveryStatus getRecoveryStatus() {
+        return RecoveryStatus.getDefaultInstance();
+    }
 
     MembershipView getView();
 

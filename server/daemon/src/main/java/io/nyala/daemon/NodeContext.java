@@ -1,5 +1,6 @@
 package io.nyala.daemon;
 
+import io.nyala.daemon.config.NodeRole;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -38,6 +39,7 @@ final class NodeContext implements AutoCloseable {
     final CompletableFuture<@Nullable Void> removal = new CompletableFuture<>();
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private boolean modulesStopped;
 
     NodeContext(Settings settings) {
         this.settings = settings;
@@ -47,16 +49,17 @@ final class NodeContext implements AutoCloseable {
                 ? null
                 : CertificateCheck.verifyCertificate(tls, network.transport().advertisedHost());
         this.transport = NettyTransport.start(network.transport());
-        resources.push(transport);
-        resources.push(httpServer);
     }
 
     synchronized <T extends AutoCloseable> T addResource(T resource) {
         resources.push(resource);
+        if (modulesStopped) {
+            stopModules();
+        }
         return resource;
     }
 
-    /** Creates the data directory, and locks it against a second process. */
+    /** Creates the data directory, and locks it against a second process. A worker's holds the id of its cluster. */
     Path openDataDirectory() {
         Path directory = settings.getValue(Setting.DATA_DIRECTORY);
         try {
@@ -66,6 +69,9 @@ final class NodeContext implements AutoCloseable {
             if (lockFile.tryLock() == null) {
                 throw new NyalaException(
                         SqlState.SYSTEM_ERROR, "data-directory " + directory + " is in use by another process");
+            }
+            if (settings.getRole() == NodeRole.WORKER) {
+                transport.getClusterIdentity().bindDirectory(directory);
             }
             return directory;
         } catch (IOException e) {
@@ -82,6 +88,14 @@ final class NodeContext implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        resources.addLast(httpServer);
+        resources.addLast(transport);
+        stopModules();
+    }
+
+    /** Closes the registered resources, and those that are registered later. /health and /metrics keep answering. */
+    synchronized void stopModules() {
+        modulesStopped = true;
         while (!resources.isEmpty()) {
             try {
                 resources.pop().close();

@@ -43,6 +43,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  */
 final class RaftLink implements RaftServerRpc, ServerFactory {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final long RESPONSIVE_MILLIS = 3000;
     private static final Duration ERROR_BACKOFF = Duration.ofMillis(100);
 
     private final RpcTransport transport;
@@ -64,6 +65,13 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
             throw new IOException("this replica has restarted and may not vote for log " + lastEntry + " in term "
                     + request.getCandidateTerm());
         }
+    }
+
+    /** Whether every follower has answered this leader within RESPONSIVE_MILLIS. */
+    boolean areFollowersResponsive() {
+        return !followers.isEmpty()
+                && followers.values().stream()
+                        .allMatch(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < RESPONSIVE_MILLIS);
     }
 
     @Override

@@ -1,5 +1,10 @@
 package io.nyala.catalog.raft;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.ReplicationLevel;
+import java.util.function.Predicate;
+import io.nyala.metadata.FeatureLevel;
+import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -56,14 +61,15 @@ final class RaftReplica implements Closeable {
     private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
 
     private final VotingBarrier barrier;
+    private final RaftLink link;
     private final CatalogStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
-    private long lastLeaderNanos = System.nanoTime();
+    private long electionStartNanos = System.nanoTime();
 
-    /** The log holds a committed entry that the current leader's log contradicts. */
+    /** The log holds an entry that may be committed, and that the current leader's log would overwrite. */
     static final class DivergedLogException extends IOException {
         private static final long serialVersionUID = 1L;
 
@@ -77,15 +83,18 @@ final class RaftReplica implements Closeable {
             Path directory,
             List<NodeAddress> replicaAddresses,
             RpcTransport transport,
-            CatalogStateMachine stateMachine)
+            CatalogStateMachine stateMachine,
+ RecoveryState localState)
             throws IOException {
         this.stateMachine = stateMachine;
         Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
         replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
-        barrier = new VotingBarrier(addresses.size());
+        barrier = new VotingBarrier(
+                replicaAddresses.stream().map(NodeAddress::toString).toList(), transport.getLocalAddress().toString(), localState);
+        link = new RaftLink(transport, addresses, barrier);
         Parameters parameters = new Parameters();
         parameters.put(
-                TransportRpcType.FACTORY_PARAMETER, new RaftLink(transport, addresses, barrier), ServerFactory.class);
+                TransportRpcType.FACTORY_PARAMETER, link, ServerFactory.class);
         server = RaftServer.newBuilder()
                 .setServerId(getPeerId(replicaAddresses.indexOf(transport.getLocalAddress())))
                 .setGroup(RaftGroup.valueOf(
@@ -127,27 +136,34 @@ final class RaftReplica implements Closeable {
         return lastEntry != null ? lastEntry : snapshot != null ? snapshot.getTermIndex() : TermIndex.INITIAL_VALUE;
     }
 
-    ReplicaStatus getStatus() {
-        TermIndex lastEntry = getLastEntry();
-        return ReplicaStatus.newBuilder()
-                .setTerm(division.getInfo().getCurrentTerm())
-                .setLastEntryTerm(lastEntry.getTerm())
-                .setLastEntryIndex(lastEntry.getIndex())
-                .setTrusted(barrier.isTrusted())
+    boolean hasLeader() {
+        return division.getInfo().getLeaderId() != null;
+    }
+
+    boolean areFollowersResponsive() {
+        return link.areFollowersResponsive();
+    }
+
+    CompletableFuture<ByteBuffer> awaitFullReplication() {
+        return submitRequest(
+                RaftClientRequest.watchRequestType(division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL),
+                new byte[0]);
+    }
+
+    ReplicaStatus getStatus(boolean serving) {
+        return barrier.createStatus(division.getInfo().getCurrentTerm(), getLastEntry(), serving && getLeaderTerm() != 0)
+                .setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .build();
     }
 
     /** Updates the barrier. The wall clock serves only as a source of a term that no lost history has used. */
-    void compareLogs(List<ReplicaStatus> peerStatuses, boolean acceptsMajority) throws IOException {
-        if (division.getInfo().getLeaderId() != null) {
-            lastLeaderNanos = System.nanoTime();
+    void compareLogs(Map<String, ReplicaStatus> peerStatuses, Predicate<Map<String, RecoveryState>> hasEvidence)
+            throws IOException {
+        if (hasLeader() || peerStatuses.size() < 2) {
+            electionStartNanos = System.nanoTime();
         }
-        List<ReplicaStatus> statuses = new ArrayList<>(peerStatuses);
-        if (acceptsMajority && statuses.size() > 1 && System.nanoTime() - lastLeaderNanos > ELECTION_WAIT_NANOS) {
-            // A replica that is ahead but is not elected, perhaps because its disk is full, counts as absent.
-            statuses.remove(Collections.max(statuses, Comparator.comparing(VotingBarrier::getLastEntry)));
-        }
-        barrier.recordStatuses(getLastEntry(), statuses, acceptsMajority, System.currentTimeMillis());
+        boolean electionStalled = System.nanoTime() - electionStartNanos > ELECTION_WAIT_NANOS;
+        barrier.recordStatuses(getLastEntry(), peerStatuses, electionStalled, hasEvidence, System.currentTimeMillis());
         if (division.getInfo().getCurrentTerm() < barrier.getTerm()) {
             // A vote request is the only way to raise the term of a Ratis server. Nobody counts the answer.
             RaftPeerId otherId = getPeerId(server.getId().equals(getPeerId(0)) ? 1 : 0);
@@ -205,6 +221,7 @@ final class RaftReplica implements Closeable {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
         checkMayFollow(request.getLeaderTerm());
         if (request.getSnapshotChunk().getRequestIndex() == 0) {
+            checkNotReplaced(request.getSnapshotChunk().getTermIndex().getTerm());
             // Each installation gets a new directory, and Ratis never deletes those of interrupted ones.
             FileUtils.deleteFully(stateMachine.getInstallationDirectory());
         }
@@ -237,6 +254,23 @@ final class RaftReplica implements Closeable {
             throw new DivergedLogException(
                     "the leader's entry " + conflict.get() + " contradicts the committed entry " + committed);
         }
+        // A restarted replica does not know its commit index, so Ratis would truncate committed entries too.
+        for (LogEntryProto entry : request.getEntriesList()) {
+            TermIndex localEntry = division.getRaftLog().getTermIndex(entry.getIndex());
+            if (localEntry != null && VotingBarrier.isAcrossTermJump(localEntry.getTerm(), entry.getTerm())) {
+                throw new DivergedLogException(
+                        "the leader's entry " + TermIndex.valueOf(entry) + " would overwrite the entry " + localEntry);
+            }
+        }
+    }
+
+    /** A snapshot replaces the whole log, and does not tell whether it contains that log. */
+    private void checkNotReplaced(long snapshotTerm) throws DivergedLogException {
+        TermIndex lastEntry = getLastEntry();
+        if (lastEntry.getIndex() >= 0 && VotingBarrier.isAcrossTermJump(lastEntry.getTerm(), snapshotTerm)) {
+            throw new DivergedLogException(
+                    "the leader's snapshot of term " + snapshotTerm + " may lack the entry " + lastEntry);
+        }
     }
 
     private static ByteBuffer readContent(RaftClientReply reply) {
@@ -246,7 +280,8 @@ final class RaftReplica implements Closeable {
                     "the catalog replica has lost its leadership or is overloaded",
                     reply.getException());
         }
-        return reply.getMessage().getContent().asReadOnlyByteBuffer();
+        Message message = reply.getMessage() == null ? Message.EMPTY : reply.getMessage();
+        return message.getContent().asReadOnlyByteBuffer();
     }
 
     private static RaftPeerId getPeerId(int replicaIndex) {

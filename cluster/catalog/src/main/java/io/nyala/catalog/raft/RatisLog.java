@@ -1,5 +1,14 @@
 package io.nyala.catalog.raft;
 
+import io.nyala.common.DurableFiles;
+import io.nyala.rpc.ConnectionClosedException;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.metadata.fence.RecoveryState;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.nyala.catalog.CatalogConfig;
@@ -42,10 +51,15 @@ import org.slf4j.LoggerFactory;
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
-    private static final Duration UNTRUSTED_POLL_INTERVAL = Duration.ofMillis(100);
-    private static final Duration TRUSTED_POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final String SET_ASIDE_PREFIX = "raft-diverged";
+
+    /** Exists from a start on an empty disk until the replica has caught up, so that a further restart hides nothing. */
+    private static final String INCOMPLETE_FILE_NAME = "incomplete";
+
     private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
-    /** How long replicas that start together wait for the last one, which spares them the recovery from workers. */
+    /** How long replicas that start together wait for the last one, even if the RecoveryRule does not need it. */
     private static final Duration FULL_COMPARISON_WAIT = Duration.ofSeconds(2);
 
     private final CatalogConfig config;
@@ -56,6 +70,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile @Nullable RaftReplica replica;
     private volatile boolean diverged;
+    private volatile List<String> setAsideAlerts = List.of();
+    private final Map<NodeAddress, String> clusterMismatches = new ConcurrentHashMap<>();
     private @Nullable Future<?> supervisor;
 
     public RatisLog(CatalogConfig config, RpcTransport transport, CatalogStore store, ExecutorService executor) {
@@ -67,11 +83,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     public void start(CatalogService service) throws IOException {
-        startReplica(service);
+        startReplica(service, false);
         transport.registerHandler(
                 RaftMessages.READ_STATUS,
                 message -> message.respondWhenComplete(
-                        CompletableFuture.supplyAsync(() -> getReplica().getStatus(), executor)));
+                        CompletableFuture.supplyAsync(() -> getReplica().getStatus(service.isServing()), executor)));
         for (int messageType :
                 List.of(RaftMessages.REQUEST_VOTE, RaftMessages.APPEND_ENTRIES, RaftMessages.INSTALL_SNAPSHOT)) {
             transport.registerHandler(messageType, message -> {
@@ -109,9 +125,49 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
-    public boolean isTrusted() {
+    public boolean hasLeader() {
         RaftReplica current = replica;
-        return current != null && current.getBarrier().isMajorityTrusted();
+        return current != null && current.hasLeader();
+    }
+
+    @Override
+    public Map<String, RecoveryState> getReplicaStates() {
+        RaftReplica current = replica;
+        return current == null
+                ? config.replicaAddresses().stream().collect(Collectors.toMap(NodeAddress::toString, _ -> RecoveryState.SILENT))
+                : current.getBarrier().getReplicaStates(current.getLeaderTerm());
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        RaftReplica current = replica;
+        return current != null && current.getBarrier().isCaughtUp();
+    }
+
+    @Override
+    public void markCaughtUp() {
+        RaftReplica current = replica;
+        if (current != null && current.getLeaderTerm() != 0) {
+            current.getBarrier().markCaughtUp();
+        }
+    }
+
+    @Override
+    public boolean areAllReplicasResponsive() {
+        RaftReplica current = replica;
+        return current != null && current.areFollowersResponsive();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitFullReplication() {
+        return CompletableFuture.supplyAsync(() -> getReplica().awaitFullReplication(), executor)
+                .thenCompose(Function.identity())
+                .thenAccept(_ -> {});
+    }
+
+    /** Thread-safe. */
+    public List<String> listAlerts() {
+        return Stream.concat(setAsideAlerts.stream(), clusterMismatches.values().stream()).toList();
     }
 
     @Override
@@ -137,17 +193,27 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     getReplica().handleRequest(messageType, payload).toByteArray()));
         } catch (IOException | RuntimeException e) {
             if (e instanceof RaftReplica.DivergedLogException) {
-                LOG.error("Discarding this replica's log: {}", e.getMessage());
+                LOG.error("Setting this replica's log aside: {}", e.getMessage());
                 diverged = true;
             }
             message.respondWithError(new NyalaException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(e.getMessage())));
         }
     }
 
-    private void startReplica(CatalogService service) throws IOException {
+    private void startReplica(CatalogService service, boolean logSetAside) throws IOException {
+        Path incompleteFile = config.dataDirectory().resolve(INCOMPLETE_FILE_NAME);
+        if (!Files.exists(directory)) {
+            DurableFiles.replaceFile(incompleteFile, new byte[0]);
+        }
+        try (Stream<Path> paths = Files.list(config.dataDirectory())) {
+            setAsideAlerts = paths.filter(path -> String.valueOf(path.getFileName()).startsWith(SET_ASIDE_PREFIX))
+                    .map(path -> "a log that the leader contradicted is kept in " + path.getFileName())
+                    .toList();
+        }
+        RecoveryState localState = logSetAside ? RecoveryState.SILENT : RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
         CatalogStateMachine stateMachine =
                 new CatalogStateMachine(store, config.snapshotEntryCount(), executor, service::checkLeadership);
-        replica = new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine);
+        replica = new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine, localState);
     }
 
     private void stopReplica() throws IOException {
@@ -169,12 +235,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     continue;
                 }
                 current.compactLog();
-                if (config.replicaAddresses().size() > 1) {
-                    boolean acceptsMajority = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos()
-                            && (config.forceRecovery() || service.isWitnessQuorumConnected());
-                    current.compareLogs(readPeerStatuses(), acceptsMajority);
+                boolean waitedForPeers = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos();
+                current.compareLogs(readPeerStatuses(), states -> waitedForPeers && service.hasElectionEvidence(states));
+                if (current.getBarrier().isCaughtUp()) {
+                    Files.deleteIfExists(config.dataDirectory().resolve(INCOMPLETE_FILE_NAME));
                 }
-                delay = current.getBarrier().isOpen() ? TRUSTED_POLL_INTERVAL : UNTRUSTED_POLL_INTERVAL;
+                delay = current.getBarrier().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
             } catch (IOException | RuntimeException e) {
                 LOG.error("The catalog log in {} has failed: {}", directory, e.toString());
                 delay = RESTART_DELAY;
@@ -184,27 +250,39 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     private void restartReplica(CatalogService service) throws IOException {
         stopReplica();
-        if (diverged) {
-            Path divergedDirectory = config.dataDirectory().resolve("raft-diverged");
-            FileUtils.deleteFully(divergedDirectory);
-            Files.move(directory, divergedDirectory);
+        boolean logSetAside = diverged;
+        if (logSetAside) {
+            Files.move(directory, config.dataDirectory().resolve(SET_ASIDE_PREFIX + "-" + System.currentTimeMillis()));
             diverged = false;
         }
-        startReplica(service);
+        startReplica(service, logSetAside);
     }
 
-    private List<ReplicaStatus> readPeerStatuses() {
-        List<CompletableFuture<Optional<ReplicaStatus>>> replies = config.replicaAddresses().stream()
+    private Map<String, ReplicaStatus> readPeerStatuses() {
+        Map<String, CompletableFuture<Optional<ReplicaStatus>>> replies = new LinkedHashMap<>();
+        config.replicaAddresses().stream()
                 .filter(address -> !address.equals(transport.getLocalAddress()))
-                .map(address -> transport
-                        .getConnection(address, Lane.CONTROL)
-                        .request(
-                                RaftMessages.READ_STATUS,
-                                Unpooled.EMPTY_BUFFER,
-                                payload -> Optional.of(Payloads.parse(ReplicaStatus.parser(), payload)),
-                                STATUS_TIMEOUT)
-                        .exceptionally(_ -> Optional.empty()))
-                .toList();
-        return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+                .forEach(address -> replies.put(address.toString(), readPeerStatus(address)));
+        Map<String, ReplicaStatus> statuses = new LinkedHashMap<>();
+        replies.forEach((name, reply) -> reply.join().ifPresent(status -> statuses.put(name, status)));
+        return statuses;
+    }
+
+    private CompletableFuture<Optional<ReplicaStatus>> readPeerStatus(NodeAddress address) {
+        return transport
+                .getConnection(address, Lane.CONTROL)
+                .request(
+                        RaftMessages.READ_STATUS,
+                        Unpooled.EMPTY_BUFFER,
+                        payload -> Payloads.parse(ReplicaStatus.parser(), payload),
+                        STATUS_TIMEOUT)
+                .handle((status, error) -> {
+                    clusterMismatches.compute(address, (_, _) -> error != null
+                                    && NyalaException.from(error) instanceof ConnectionClosedException closure
+                                    && closure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER
+                            ? closure.getMessage()
+                            : null);
+                    return Optional.ofNullable(status);
+                });
     }
 }

@@ -1,92 +1,174 @@
 package io.nyala.catalog.raft;
 
 import io.nyala.catalog.proto.ReplicaStatus;
+import io.nyala.metadata.fence.RecoveryState;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a restart on an old or empty disk safe. Raft assumes that a replica remembers its votes and entries, and a
  * restarted one cannot tell whether it does. So it takes no part until it has seen the other replicas' terms and logs,
  * and from then on acts as if it had the highest of them: it follows no earlier term, votes in no term in which it may
- * have voted, and helps elect only a log at least as advanced. No I/O; thread-safe.
+ * have voted, and helps elect only a log at least as advanced. It goes on without a replica only if the RecoveryRule
+ * allows that, and then jumps to an unused term. No I/O; thread-safe.
  */
-final class VotingBarrier {
-    private final int replicaCount;
+public final class VotingBarrier {
+    /** Elections raise the term by 1, and a jump raises it to a time in milliseconds, at least a second later. */
+    private static final long MIN_TERM_JUMP = 1000;
+
+    private final List<String> replicaNames;
+    private final String localName;
+    private RecoveryState localState;
     private boolean open;
     private boolean termComparedWithAll;
-    private boolean trusted;
     private long term;
     private TermIndex lastEntry = TermIndex.INITIAL_VALUE;
-    private int trustedPeerCount;
+    private @Nullable TermIndex catchUpTarget;
+    private Map<String, ReplicaStatus> peerStatuses = Map.of();
 
-    VotingBarrier(int replicaCount) {
-        this.replicaCount = replicaCount;
-        this.open = replicaCount == 1;
+    /** @param localState SILENT if this replica has just set a contradicted log aside, and else EMPTY or RESTARTED */
+    public VotingBarrier(List<String> replicaNames, String localName, RecoveryState localState) {
+        this.replicaNames = replicaNames;
+        this.localName = localName;
+        this.localState = localState;
+        this.open = replicaNames.size() == 1;
+    }
+
+    /**
+     * Whether a leader whose log has an entry of leaderEntryTerm may have been elected without the entries of
+     * localEntryTerm, even if they were committed. Such entries must not be overwritten.
+     */
+    public static boolean isAcrossTermJump(long localEntryTerm, long leaderEntryTerm) {
+        return Math.abs(leaderEntryTerm - localEntryTerm) >= MIN_TERM_JUMP;
     }
 
     /**
      * Takes the statuses that the other replicas gave after this process started.
      *
-     * @param acceptsMajority whether a majority suffices, because the witnesses can reveal what an absent replica alone has
+     * @param electionStalled whether no leader has been elected for long. The most advanced peer then counts as silent,
+     *     since its disk may be full.
+     * @param hasEvidence applies the RecoveryRule to the given states of the replicas
      * @param unusedTerm above every term so far. An absent replica may have entries of terms that the others have forgotten,
      *     and Raft would take new entries with the same term and index to be equal to them.
      */
-    synchronized void recordStatuses(
-            TermIndex ownLastEntry, List<ReplicaStatus> peerStatuses, boolean acceptsMajority, long unusedTerm) {
-        trustedPeerCount =
-                (int) peerStatuses.stream().filter(ReplicaStatus::getTrusted).count();
-        boolean comparedWithAll = peerStatuses.size() == replicaCount - 1;
-        trusted |= termComparedWithAll && comparedWithAll && ownLastEntry.compareTo(lastEntry) >= 0;
-        if (trusted || !(comparedWithAll || (acceptsMajority && peerStatuses.size() >= replicaCount / 2))) {
+    public synchronized void recordStatuses(
+            TermIndex ownLastEntry,
+            Map<String, ReplicaStatus> statuses,
+            boolean electionStalled,
+            Predicate<Map<String, RecoveryState>> hasEvidence,
+            long unusedTerm) {
+        peerStatuses = statuses;
+        if (localState == RecoveryState.CONTINUOUS) {
             return;
         }
-        // Later terms are those of elections that this replica has taken part in, so the term is raised at most twice.
-        if (!open || (comparedWithAll && !termComparedWithAll)) {
-            term = Math.max(
-                    term,
-                    peerStatuses.stream()
-                            .mapToLong(ReplicaStatus::getTerm)
-                            .max()
-                            .orElseThrow());
+        if (electionStalled && statuses.size() > 1) {
+            Map<String, ReplicaStatus> others = new LinkedHashMap<>(statuses);
+            others.values().remove(Collections.max(statuses.values(), Comparator.comparing(VotingBarrier::getLastEntry)));
+            compareLogs(hasEvidence.test(collectStates(others, 0)) ? others : statuses, unusedTerm);
+        } else if (statuses.size() == replicaNames.size() - 1
+                || (statuses.size() >= replicaNames.size() / 2 && hasEvidence.test(collectStates(statuses, 0)))) {
+            compareLogs(statuses, unusedTerm);
         }
-        if (!open && !comparedWithAll) {
-            term = Math.max(term, unusedTerm);
-        }
-        lastEntry = peerStatuses.stream()
-                .map(VotingBarrier::getLastEntry)
-                .max(TermIndex::compareTo)
-                .orElseThrow();
-        open = true;
-        termComparedWithAll |= comparedWithAll;
-        trusted = comparedWithAll && ownLastEntry.compareTo(lastEntry) >= 0;
+        checkCaughtUp(ownLastEntry);
     }
 
-    static TermIndex getLastEntry(ReplicaStatus status) {
-        return TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex());
+    /** Call when this replica has verified its log as the leader. */
+    public synchronized void markCaughtUp() {
+        localState = RecoveryState.CONTINUOUS;
     }
 
-    synchronized long getTerm() {
+    /**
+     * Returns the state of every replica as of the last statuses.
+     *
+     * @param leaderTerm the term that this replica leads, or 0. A leader's log is known to contain only those of its followers.
+     */
+    public synchronized Map<String, RecoveryState> getReplicaStates(long leaderTerm) {
+        return collectStates(peerStatuses, leaderTerm);
+    }
+
+    public synchronized ReplicaStatus.Builder createStatus(long currentTerm, TermIndex ownLastEntry, boolean serving) {
+        return ReplicaStatus.newBuilder()
+                .setTerm(currentTerm)
+                .setLastEntryTerm(ownLastEntry.getTerm())
+                .setLastEntryIndex(ownLastEntry.getIndex())
+                .setServing(serving)
+                .setCaughtUp(localState == RecoveryState.CONTINUOUS)
+                .setEmptyDisk(localState == RecoveryState.EMPTY)
+                .setLogSetAside(localState == RecoveryState.SILENT);
+    }
+
+    /** Returns the term to which the replica must raise its own. */
+    public synchronized long getTerm() {
         return term;
     }
 
-    synchronized boolean isOpen() {
-        return open;
+    public synchronized boolean isCaughtUp() {
+        return localState == RecoveryState.CONTINUOUS;
     }
 
-    synchronized boolean isTrusted() {
-        return trusted;
-    }
-
-    synchronized boolean isMajorityTrusted() {
-        return trustedPeerCount + (trusted ? 1 : 0) > replicaCount / 2;
-    }
-
-    synchronized boolean mayFollow(long leaderTerm) {
+    public synchronized boolean mayFollow(long leaderTerm) {
         return open && leaderTerm >= term;
     }
 
     /** Applies to the replica's own candidacy too. A pre-vote is not binding and does not carry the election's term. */
-    synchronized boolean mayVote(boolean preVote, long candidateTerm, TermIndex candidateLastEntry) {
+    public synchronized boolean mayVote(boolean preVote, long candidateTerm, TermIndex candidateLastEntry) {
         return open && (preVote || candidateTerm > term) && candidateLastEntry.compareTo(lastEntry) >= 0;
+    }
+
+    private void compareLogs(Map<String, ReplicaStatus> statuses, long unusedTerm) {
+        boolean comparedWithAll = statuses.size() == replicaNames.size() - 1;
+        TermIndex highestEntry = statuses.values().stream()
+                .map(VotingBarrier::getLastEntry)
+                .max(TermIndex::compareTo)
+                .orElse(lastEntry);
+        // Later terms are those of elections that this replica has taken part in, which need not be repeated.
+        if (!open || (comparedWithAll && !termComparedWithAll)) {
+            statuses.values().forEach(status -> term = Math.max(term, status.getTerm()));
+        }
+        if (!comparedWithAll && (!open || highestEntry.compareTo(lastEntry) < 0)) {
+            term = Math.max(term + MIN_TERM_JUMP, unusedTerm);
+        }
+        lastEntry = highestEntry;
+        open = true;
+        termComparedWithAll |= comparedWithAll;
+    }
+
+    /** The replica has caught up once it has all that a serving leader, whom it may follow, had after its start. */
+    private void checkCaughtUp(TermIndex ownLastEntry) {
+        if (catchUpTarget == null) {
+            peerStatuses.values().stream()
+                    .filter(status -> status.getServing() && mayFollow(status.getTerm()))
+                    .forEach(status -> catchUpTarget = getLastEntry(status));
+        }
+        if (catchUpTarget != null && ownLastEntry.compareTo(catchUpTarget) >= 0) {
+            markCaughtUp();
+        }
+    }
+
+    private Map<String, RecoveryState> collectStates(Map<String, ReplicaStatus> statuses, long leaderTerm) {
+        Map<String, RecoveryState> states = new LinkedHashMap<>();
+        for (String name : replicaNames) {
+            ReplicaStatus status = statuses.get(name);
+            boolean isSilent = status == null
+                    || status.getLogSetAside()
+                    || (leaderTerm != 0 && status.getLastEntryTerm() != leaderTerm);
+            states.put(
+                    name,
+                    status == null || isSilent
+                            ? RecoveryState.SILENT
+                            : RecoveryState.fromAnswer(status.getCaughtUp(), status.getEmptyDisk()));
+        }
+        states.put(localName, localState);
+        return states;
+    }
+
+    private static TermIndex getLastEntry(ReplicaStatus status) {
+        return TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex());
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import java.util.random.RandomGenerator;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.state.MetadataState;
@@ -20,4 +21,5 @@ public record CatalogRuntime(
         ReplicatedLog log,
         Executor backgroundExecutor,
         @Nullable MetadataState seed,
+        RandomGenerator random,
         Set<FenceRule> rules) {}

@@ -1,5 +1,14 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.proto.RecoveryResponse;
+import io.nyala.metadata.proto.RecoveryRequest;
+import io.nyala.metadata.proto.RecoveryStatus;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.rpc.Connection;
+import java.util.Set;
+import java.util.List;
+import java.util.Map;
 import io.nyala.catalog.CatalogConfig;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -24,6 +33,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
+    private static final int FIRST_WARNING_TICK_COUNT = 20;
+    private static final int WARNING_TICK_COUNT = 100;
     private static final String NOT_SERVING = "this catalog replica is not serving";
 
     private final CatalogConfig config;
@@ -33,10 +44,12 @@ public final class CatalogService implements AutoCloseable {
     private final TopicPublisher publisher;
     private final BlobServer blobServer;
     private final Registration tickTimer;
-    private LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
+    private final LeaderAnnouncer announcer = new LeaderAnnouncer(workers);
     private @Nullable LogVerifier verifier;
     private volatile @Nullable ServingLeader leader;
-    private volatile boolean witnessQuorumConnected;
+    private volatile ElectionEvidence electionEvidence = ElectionEvidence.NONE;
+    private volatile boolean awaitingFirstWorker;
+    private long waitTickCount;
 
     public CatalogService(CatalogConfig config, CatalogRuntime runtime) {
         this.config = config;
@@ -49,6 +62,7 @@ public final class CatalogService implements AutoCloseable {
         runtime.store().setVersionListener(externalBlobs -> {
             externalBlobs.forEach(blobServer::offerBlob);
             publisher.publishChanges();
+            transport.getClusterIdentity().setId(runtime.store().getState().getLineage().getClusterId());
         });
         transport.registerHandler(MetadataMessages.REPORT_WORKER, this::handleReport);
         transport.registerHandler(MetadataMessages.READ_POSITION, this::handleRead);
@@ -56,6 +70,7 @@ public final class CatalogService implements AutoCloseable {
             CommitRequest request = message.parsePayload(CommitRequest.parser());
             scheduler.execute(() -> handleCommit(message, request));
         });
+        transport.registerHandler(MetadataMessages.RECOVER, this::handleRecoveryRequest);
         tickTimer = scheduler.scheduleRepeating(WorkerRegistry.TICK_INTERVAL, this::handleTick);
     }
 
@@ -63,9 +78,20 @@ public final class CatalogService implements AutoCloseable {
         return leader != null;
     }
 
-    /** Whether enough witnesses are connected to verify a log against. Thread-safe. */
-    public boolean isWitnessQuorumConnected() {
-        return witnessQuorumConnected;
+    /** Whether this replica leads a cluster that has no witnesses, and will serve once a worker reports. Thread-safe. */
+    public boolean isAwaitingFirstWorker() {
+        return awaitingFirstWorker;
+    }
+
+    /** Whether the RecoveryRule allows an election among the replicas that are not SILENT. Thread-safe. */
+    public boolean hasElectionEvidence(Map<String, RecoveryState> replicaStates) {
+        return electionEvidence.findAwaitedNodes(replicaStates).isEmpty()
+                || !runtime.rules().contains(FenceRule.LEADER_WAITS_FOR_EVIDENCE);
+    }
+
+    /** Thread-safe. */
+    public RecoveryStatus getRecoveryStatus() {
+        return announcer.getAnnouncement().getRecovery();
     }
 
     /** Call when ReplicatedLog.getLeaderTerm may have changed, which is otherwise noticed a tick later. Thread-safe. */
@@ -84,17 +110,46 @@ public final class CatalogService implements AutoCloseable {
         followLeadership();
         if (leader != null) {
             leader.handleTick();
-        } else if (verifier != null) {
-            verifier.advance();
+            return;
         }
-        witnessQuorumConnected = leader != null
-                || WitnessSurvey.evaluateReports(runtime.store().getState(), workers, announcement.getAnnouncementId())
-                        .hasQuorum(true);
+        if (verifier != null) {
+            verifier.advanceVerification();
+        }
+        awaitingFirstWorker = verifier != null && verifier.isAwaitingFirstWorker();
+        electionEvidence = ElectionEvidence.collect(
+                runtime.store().getState(),
+                workers.collectReports(announcer.getAnnouncement().getAnnouncementId()),
+                workers.getAbandonedNames());
+        publishRecoveryStatus(verifier != null ? verifier.getStatus() : describeElection());
+    }
+
+    private RecoveryStatus describeElection() {
+        if (runtime.log().hasLeader()) {
+            return RecoveryStatus.getDefaultInstance();
+        }
+        Map<String, RecoveryState> states = runtime.log().getReplicaStates();
+        List<String> silentNames = states.keySet().stream()
+                .filter(name -> states.get(name) == RecoveryState.SILENT)
+                .toList();
+        return silentNames.size() > states.size() / 2
+                ? RecoveryMessages.createMinorityStatus(silentNames)
+                : RecoveryMessages.createStatus(electionEvidence.findAwaitedNodes(states), List.of());
+    }
+
+    /** An election or a start of the cluster waits for a moment too, which is not worth a message. */
+    private void publishRecoveryStatus(RecoveryStatus status) {
+        waitTickCount = status.getReason().isEmpty() ? 0 : waitTickCount + 1;
+        if (waitTickCount % WARNING_TICK_COUNT == FIRST_WARNING_TICK_COUNT) {
+            LOG.warn("The catalog does not serve: {}", status.getReason());
+        }
+        if (waitTickCount == 0 || waitTickCount >= FIRST_WARNING_TICK_COUNT) {
+            announcer.announceRecoveryStatus(status);
+        }
     }
 
     private void followLeadership() {
         long term = runtime.log().getLeaderTerm();
-        if (term != announcement.getTerm()) {
+        if (term != announcer.getAnnouncement().getTerm()) {
             restartRole(term);
         }
     }
@@ -104,63 +159,71 @@ public final class CatalogService implements AutoCloseable {
         if (leader != null) {
             leader.stop();
         }
+        if (verifier != null) {
+            verifier.stop();
+        }
         leader = null;
         verifier = null;
         publisher.setAvailable(false);
         workers.resetSilence();
-        announce(term, false);
+        announcer.announceRole(term, false);
         if (term != 0) {
-            LogVerifier started =
-                    new LogVerifier(runtime, workers, announcement.getAnnouncementId(), config.forceRecovery());
+            LogVerifier started = new LogVerifier(runtime, workers, announcer.getAnnouncement().getAnnouncementId());
             verifier = started;
             started.getVerified().thenRun(() -> {
                 if (verifier == started) {
                     startServing(term);
                 }
             });
-            started.advance();
+            started.advanceVerification();
         }
     }
 
     private void startServing(long term) {
-        LOG.info(
-                "Serving metadata version {} in term {}",
-                runtime.store().getState().getVersion(),
-                term);
+        LOG.info("Serving metadata version {} in term {}", runtime.store().getState().getVersion(), term);
         verifier = null;
-        leader = new ServingLeader(config, runtime, workers, blobServer);
+        waitTickCount = 0;
+        workers.abandonNodes(Set.of());
+        runtime.log().markCaughtUp();
+        ServingLeader started = new ServingLeader(config, runtime, workers, announcer, blobServer);
+        leader = started;
+        awaitingFirstWorker = false;
         publisher.setAvailable(true);
-        announce(term, true);
-    }
-
-    private void announce(long term, boolean serving) {
-        announcement = LeaderAnnouncement.newBuilder()
-                .setAnnouncementId(announcement.getAnnouncementId() + 1)
-                .setTerm(term)
-                .setLeading(term != 0)
-                .setServing(serving)
-                .build();
-        workers.getConnectedWorkers()
-                .forEach(worker -> worker.connection().send(MetadataMessages.ANNOUNCE_LEADER, announcement));
+        announcer.announceRole(term, true);
+        started.start();
     }
 
     private void handleReport(InboundMessage message) {
         WorkerReport report = message.parsePayload(WorkerReport.parser());
-        WorkerRegistry.Worker previous = workers.recordReport(message.getConnection(), report);
-        if (report.getWitnessNamesList()
-                .contains(message.getConnection().getPeer().name())) {
-            publisher.prioritizeSubscriber(message.getConnection());
+        Connection connection = message.getConnection();
+        WorkerRegistry.Worker previous = workers.findWorker(connection.getPeer().name());
+        WorkerRegistry.Worker worker = workers.recordReport(connection, report);
+        if (report.getWitnessNamesList().contains(worker.getName())) {
+            publisher.prioritizeSubscriber(connection);
         }
-        if (leader != null && LogVerifier.isContradictedBy(runtime.store(), report.getApplied())) {
-            restartRole(announcement.getTerm());
-        } else if (previous == null || previous.connection() != message.getConnection()) {
-            message.getConnection().send(MetadataMessages.ANNOUNCE_LEADER, announcement);
+        if (previous == null || previous.connection() != connection) {
+            announcer.sendAnnouncement(worker);
         }
         if (leader != null) {
-            leader.handleReport(previous == null || previous.report().getCaughtUp() != report.getCaughtUp());
+            leader.handleReport(worker, previous);
         } else if (verifier != null) {
-            verifier.advance();
+            verifier.advanceVerification();
         }
+    }
+
+    private void handleRecoveryRequest(InboundMessage message) {
+        RecoveryRequest request = message.parsePayload(RecoveryRequest.parser());
+        if (request.getAbandonedNamesCount() > 0 && leader == null) {
+            workers.abandonNodes(Set.copyOf(request.getAbandonedNamesList()));
+        }
+        message.respond(RecoveryResponse.newBuilder()
+                .setStatus(getRecoveryStatus())
+                .setServing(leader != null)
+                .setVersion(workers.getConnectedWorkers()
+                        .filter(worker -> !getRecoveryStatus().getForkedNamesList().contains(worker.getName()))
+                        .mapToLong(worker -> worker.report().getApplied().getVersion())
+                        .reduce(runtime.store().getState().getVersion(), Math::max))
+                .build());
     }
 
     private void handleCommit(InboundMessage message, CommitRequest request) {

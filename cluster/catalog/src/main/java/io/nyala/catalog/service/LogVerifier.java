@@ -1,5 +1,11 @@
 package io.nyala.catalog.service;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.HashMap;
+import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.catalog.proto.AdoptionStep;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
@@ -9,7 +15,6 @@ import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.protocol.BlobClient;
-import io.nyala.metadata.protocol.LogPositions;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;
 import java.util.ArrayList;
@@ -20,39 +25,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a new leader from serving until its state is known to contain what the witnesses have applied. If it is behind
- * them or forked, it adopts the most advanced worker's state through the log. It then begins an epoch, which tells
- * workers on any other fork to abandon it. One instance verifies once. Confined to the scheduler.
+ * Keeps a new leader from serving until the RecoveryRule shows that its state has every acknowledged commit. It fetches
+ * the states of the workers that its own does not contain, adopts the chosen one through the log, and starts an epoch.
+ * One instance verifies once. Confined to the scheduler.
  */
 final class LogVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(LogVerifier.class);
-    private static final int QUORUM_WAIT_TICK_COUNT = 30;
-    private static final int WARNING_TICK_COUNT = 100;
+
+    /** Exceeds the interval at which workers reconnect. */
+    private static final int LATE_REPORT_TICK_COUNT = 12;
+
+    private static final int FETCH_RETRY_TICK_COUNT = 10;
     private static final int ADOPTION_STEP_BYTES = 4 << 20;
 
     private final CatalogRuntime runtime;
     private final WorkerRegistry workers;
     private final long announcementId;
-    private final boolean forceRecovery;
     private final CompletableFuture<Void> verified = new CompletableFuture<>();
+    private final List<MetadataState> fetchedStates = new ArrayList<>();
+    private final Map<String, Long> fetchTicksByWorker = new HashMap<>();
     private CompletableFuture<?> runningStep = CompletableFuture.completedFuture(null);
-    private long lastWarningTick;
-    private boolean seeded;
+    private RecoveryStatus status = RecoveryStatus.getDefaultInstance();
+    private boolean awaitingFirstWorker;
+    private boolean stopped;
 
-    LogVerifier(CatalogRuntime runtime, WorkerRegistry workers, long announcementId, boolean forceRecovery) {
+    LogVerifier(CatalogRuntime runtime, WorkerRegistry workers, long announcementId) {
         this.runtime = runtime;
         this.workers = workers;
         this.announcementId = announcementId;
-        this.forceRecovery = forceRecovery;
-    }
-
-    /** Whether a worker at position has applied something that the store lacks, in an epoch that is not superseded. */
-    static boolean isContradictedBy(CatalogStore store, LogPosition position) {
-        MetadataState state = store.getState();
-        return LogPositions.isBehind(state, position)
-                || (position.getEpoch() == state.getEpoch()
-                        && store.findChainHash(position.getVersion()).orElse(position.getChainHash())
-                                != position.getChainHash());
     }
 
     /** Completes on the scheduler. */
@@ -60,51 +60,95 @@ final class LogVerifier {
         return verified;
     }
 
+    RecoveryStatus getStatus() {
+        return status;
+    }
+
+    /** Whether the state names no witness, as in a new cluster, and no worker has reported yet. */
+    boolean isAwaitingFirstWorker() {
+        return awaitingFirstWorker;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
     /** Call after every report and tick. */
-    void advance() {
-        if (!runningStep.isDone() || verified.isDone()) {
+    void advanceVerification() {
+        if (!runningStep.isDone() || verified.isDone() || stopped) {
             return;
         }
         MetadataState state = runtime.store().getState();
-        WitnessSurvey survey = WitnessSurvey.evaluateReports(state, workers, announcementId);
-        WorkerRegistry.Worker highest = survey.highestWorker();
-        boolean waitedLong = workers.getTicksSinceReset() >= QUORUM_WAIT_TICK_COUNT;
-        if (highest != null
-                && isContradictedBy(runtime.store(), highest.report().getApplied())) {
-            LOG.warn(
-                    "The catalog at version {} lacks commits that {} has at version {}; recovering from that worker",
-                    state.getVersion(),
-                    highest.getName(),
-                    highest.report().getApplied().getVersion());
-            runStep(new BlobClient(runtime.transport(), highest.getAddress(), runtime.backgroundExecutor())
-                    .fetchState(state, _ -> {})
-                    .thenCompose(newState -> adoptState(state, newState)));
-        } else if (state.getVersion() == 0 && runtime.seed() != null) {
-            seeded = true;
+        if (state.getVersion() == 0 && runtime.seed() != null) {
             runStep(adoptState(state, runtime.seed()));
-        } else if (survey.hasQuorum(waitedLong) || (forceRecovery && waitedLong && state.getVersion() > 0)) {
-            runStep(runtime.log()
-                    .appendOperations(List.of(new Operation.BeginEpoch()))
-                    .thenRunAsync(
-                            () -> verified.complete(null), runtime.transport().getScheduler()));
-        } else if (state.getVersion() > 0 && survey.witnessNames().isEmpty() && (seeded || waitedLong)) {
-            verified.complete(null);
-        } else if (state.getVersion() > 0
-                && waitedLong
-                && (seeded || runtime.log().isTrusted())) {
-            LOG.warn(
-                    "Serving from the replicas' own logs, since only {} of the witnesses {} have reported",
-                    survey.replyCount(),
-                    survey.witnessNames());
-            verified.complete(null);
-        } else if (workers.getTicksSinceReset() - lastWarningTick >= WARNING_TICK_COUNT) {
-            lastWarningTick = workers.getTicksSinceReset();
-            LOG.warn(
-                    "Not serving at version {}: the disk may be outdated or was never bootstrapped, and only {} of the witnesses {} have reported",
-                    state.getVersion(),
-                    survey.replyCount(),
-                    survey.witnessNames());
+            return;
         }
+        Map<String, WorkerReport> reports = workers.collectReports(announcementId);
+        List<MetadataState> knownStates =
+                Stream.concat(Stream.of(state), fetchedStates.stream()).toList();
+        if (fetchUnknownState(reports, knownStates)) {
+            return;
+        }
+        HistoryChoice choice = new HistoryChoice(
+                knownStates, runtime.log().getReplicaStates(), reports, workers.getAbandonedNames(), runtime.rules());
+        MetadataState chosen = choice.chooseState().orElse(null);
+        status = chosen == null ? choice.describeWait() : RecoveryStatus.getDefaultInstance();
+        // Without witnesses the rule cannot tell a new cluster from one whose catalog disks were all replaced.
+        awaitingFirstWorker = chosen != null && chosen.getWitnessNames().isEmpty() && reports.isEmpty();
+        if (chosen == null || awaitingFirstWorker || expectsLateReports(chosen, reports)) {
+            return;
+        }
+        if (chosen == state) {
+            startEpoch(choice.mayLackCommits(chosen));
+        } else {
+            LOG.warn(
+                    "The catalog at version {} lacks commits that a worker has at version {}; recovering from that worker",
+                    state.getVersion(),
+                    chosen.getVersion());
+            runStep(adoptState(state, chosen));
+        }
+    }
+
+    /** Returns whether it has started to fetch the most advanced state that none of knownStates contains. */
+    private boolean fetchUnknownState(Map<String, WorkerReport> reports, List<MetadataState> knownStates) {
+        long tick = workers.getTicksSinceReset();
+        WorkerRegistry.Worker source = workers.getConnectedWorkers()
+                .filter(worker -> reports.containsKey(worker.getName())
+                        && !HistoryChoice.isContained(worker.report(), knownStates)
+                        && tick >= fetchTicksByWorker.getOrDefault(worker.getName(), 0L))
+                .max(Comparator.comparing(worker -> worker.report().getApplied(), Histories.ORDER))
+                .orElse(null);
+        if (source != null) {
+            runStep(new BlobClient(runtime.transport(), source.getAddress(), runtime.backgroundExecutor())
+                    .fetchState(knownStates.getLast(), _ -> {})
+                    .thenAcceptAsync(fetchedStates::add, runtime.transport().getScheduler())
+                    .whenCompleteAsync(
+                            (_, _) -> fetchTicksByWorker.put(
+                                    source.getName(), workers.getTicksSinceReset() + FETCH_RETRY_TICK_COUNT),
+                            runtime.transport().getScheduler()));
+        }
+        return source != null;
+    }
+
+    /**
+     * A worker may have a commit that was never acknowledged and that an old catalog disk lacks. The rule allows losing
+     * it, but the worker would then halt as a fork, so a restarted leader briefly waits for its report.
+     */
+    private boolean expectsLateReports(MetadataState chosen, Map<String, WorkerReport> reports) {
+        return !runtime.log().isCaughtUp()
+                && workers.getTicksSinceReset() < LATE_REPORT_TICK_COUNT
+                && !(reports.keySet().containsAll(chosen.getWitnessNames())
+                        && reports.size() == workers.getConnectedWorkers().count());
+    }
+
+    /** @param forced whether files that the state does not know may be of lost commits, and must be kept */
+    private void startEpoch(boolean forced) {
+        if (!workers.getAbandonedNames().isEmpty()) {
+            LOG.warn("Going on without {}, by an operator's command", workers.getAbandonedNames());
+        }
+        runStep(runtime.log()
+                .appendOperations(List.of(new Operation.StartEpoch(runtime.random().nextLong(1, Long.MAX_VALUE), forced)))
+                .thenRunAsync(() -> verified.complete(null), runtime.transport().getScheduler()));
     }
 
     private void runStep(CompletableFuture<?> step) {
@@ -112,7 +156,7 @@ final class LogVerifier {
         step.whenCompleteAsync(
                 (_, error) -> {
                     if (error == null) {
-                        advance();
+                        advanceVerification();
                     } else {
                         LOG.warn(
                                 "A step of verifying the catalog failed, and will be repeated: {}",

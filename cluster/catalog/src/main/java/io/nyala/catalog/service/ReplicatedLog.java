@@ -1,5 +1,7 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.fence.RecoveryState;
+import java.util.Map;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
@@ -20,8 +22,23 @@ public interface ReplicatedLog {
     /** Returns the term in which this replica leads and has applied all earlier terms' entries, or 0. */
     long getLeaderTerm();
 
-    /** Whether a majority of the replicas has compared its log with all others, which only the loss of all disks defeats. */
-    boolean isTrusted();
+    /** Whether this replica leads, or has recently heard from a leader. */
+    boolean hasLeader();
+
+    /** Returns the state of every replica, by address. For a leader, those that do not follow it are SILENT. */
+    Map<String, RecoveryState> getReplicaStates();
+
+    /** Whether this replica's state is CONTINUOUS. */
+    boolean isCaughtUp();
+
+    /** Call when this replica starts to serve. */
+    void markCaughtUp();
+
+    /** Whether there are several replicas, and this leader has recently heard from all of them. */
+    boolean areAllReplicasResponsive();
+
+    /** Completes once every replica has every entry that was committed before this call, and fails after a timeout. */
+    CompletableFuture<Void> awaitFullReplication();
 
     default CompletableFuture<CommitResponse> appendCommit(CommitRequest request) {
         return appendEntry(CatalogEntry.newBuilder()

@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import org.jspecify.annotations.Nullable;
 import io.nyala.catalog.CatalogConfig;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -34,6 +35,7 @@ final class ServingLeader {
     private final CatalogRuntime runtime;
     private final WorkerRegistry workers;
     private final Scheduler scheduler;
+    private final ReportValidator validator;
     private final SyncTracker syncTracker;
     private final ExpiryTracker expiryTracker;
     private final BulkStager stager;
@@ -42,11 +44,12 @@ final class ServingLeader {
     private long pendingCommitBytes;
     private boolean stopped;
 
-    ServingLeader(CatalogConfig config, CatalogRuntime runtime, WorkerRegistry workers, BlobServer blobServer) {
+    ServingLeader(CatalogConfig config, CatalogRuntime runtime, WorkerRegistry workers, LeaderAnnouncer announcer, BlobServer blobServer) {
         this.runtime = runtime;
         this.workers = workers;
         this.scheduler = runtime.transport().getScheduler();
-        this.syncTracker = new SyncTracker(runtime.store(), workers, runtime.rules());
+        this.validator = new ReportValidator(runtime, workers, announcer);
+        this.syncTracker = new SyncTracker(runtime.store(), workers, validator, runtime.rules());
         this.expiryTracker = new ExpiryTracker(config, scheduler);
         this.stager = new BulkStager(runtime, workers, blobServer);
     }
@@ -59,11 +62,15 @@ final class ServingLeader {
     }
 
     CompletableFuture<CommitResponse> commit(CommitRequest request) {
-        MetadataState state = runtime.store().getState();
-        if (request.getSync() && !syncTracker.isMajorityResponsive(state) && !removesWorkers(request)) {
-            return CompletableFuture.completedFuture(
-                    createRefusal("the catalog cannot reach a majority of the witnesses " + state.getWitnessNames()
-                            + ", which sync_mode requires"));
+        List<String> blockingNames = findBlockingWitnesses(request);
+        if (!blockingNames.isEmpty() && !changesLifecycles(request)) {
+            return CompletableFuture.completedFuture(createRefusal(
+                    "the catalog cannot reach a majority of the witnesses %s, and waits for %s; %s".formatted(
+                            runtime.store().getState().getWitnessNames(),
+                            String.join(", ", blockingNames),
+                            request.getSync()
+                                    ? "sync_mode requires that majority"
+                                    : "a durable commit requires that majority, or three catalog replicas")));
         }
         int sizeBytes = request.getChanges().size();
         if (sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES && pendingCommitBytes + sizeBytes > MAX_PENDING_COMMIT_BYTES) {
@@ -73,25 +80,29 @@ final class ServingLeader {
         return stager.stageRequest(request)
                 .thenCompose(_ -> runtime.log().appendCommit(request))
                 .whenCompleteAsync((_, _) -> pendingCommitBytes -= sizeBytes, scheduler)
-                .thenCompose(response -> {
-                    boolean needsWitnesses =
-                            request.getSync() && response.getOutcome() != CommitResponse.Outcome.OUTCOME_REJECTED;
-                    return needsWitnesses
-                            ? waitUntilVisible(request, response.getVersion()).thenApply(_ -> response)
-                            : CompletableFuture.completedFuture(response);
-                });
+                .thenComposeAsync(
+                        response -> response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED
+                                ? CompletableFuture.completedFuture(response)
+                                : waitUntilAcknowledgeable(request, response.getVersion()).thenApply(_ -> response),
+                        scheduler);
     }
 
-    /** @param workerChanged whether the report is the first of its process, or the first since it caught up */
-    void handleReport(boolean workerChanged) {
+    void handleReport(WorkerRegistry.Worker worker, WorkerRegistry.@Nullable Worker previous) {
+        validator.handleReport(worker, previous);
         syncTracker.releaseWaiters();
-        if (workerChanged
+        if (previous == null
+                || previous.report().getCaughtUp() != worker.report().getCaughtUp()
                 || !runtime.store().getState().getWitnesses().previousNames().isEmpty()) {
             updateWitnesses();
         }
     }
 
+    void start() {
+        validator.confirmLeadership();
+    }
+
     void handleTick() {
+        validator.confirmLeadership();
         syncTracker.releaseWaiters();
         updateWitnesses();
         if (workers.getTicksSinceReset() % EXPIRY_TICK_COUNT == 0 && runningExpiry.isDone()) {
@@ -117,14 +128,36 @@ final class ServingLeader {
         syncTracker.failWaiters(createStoppedError());
     }
 
-    private CompletableFuture<Void> waitUntilVisible(CommitRequest request, long version) {
+    /** Returns the witnesses for which request would wait in vain. */
+    private List<String> findBlockingWitnesses(CommitRequest request) {
+        return !isDurabilityRequired(request) || (!request.getSync() && runtime.log().areAllReplicasResponsive())
+                ? List.of()
+                : syncTracker.findBlockingWitnesses(runtime.store().getState());
+    }
+
+    /** A request without a commit id only allocates ids or aborts writes. */
+    private boolean isDurabilityRequired(CommitRequest request) {
+        return request.getSync()
+                || (request.getCommitId() != 0 && runtime.rules().contains(FenceRule.UNSYNCHRONIZED_COMMIT_IS_DURABLE));
+    }
+
+    /**
+     * A commit without sync needs the witnesses or all replicas. A majority of the replicas is not enough: one of them
+     * may return with an old disk while the other is down, and the RecoveryRule would not notice.
+     */
+    private CompletableFuture<Void> waitUntilAcknowledgeable(CommitRequest request, long version) {
         if (stopped) {
             return CompletableFuture.failedFuture(createStoppedError());
         }
         // Removals must be able to succeed one after another until they restore a majority.
-        boolean awaitsFurtherRemovals =
-                !syncTracker.isMajorityResponsive(runtime.store().getState()) && removesWorkers(request);
-        return awaitsFurtherRemovals ? CompletableFuture.completedFuture(null) : syncTracker.waitUntilVisible(version);
+        if (!isDurabilityRequired(request) || (!findBlockingWitnesses(request).isEmpty() && changesLifecycles(request))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> acknowledgeable = syncTracker.waitUntilVisible(version).copy();
+        if (!request.getSync() && runtime.log().areAllReplicasResponsive()) {
+            runtime.log().awaitFullReplication().thenRun(() -> acknowledgeable.complete(null));
+        }
+        return acknowledgeable;
     }
 
     private void updateWitnesses() {
@@ -141,7 +174,7 @@ final class ServingLeader {
         }
         List<String> names = WitnessPlanner.chooseWitnesses(state, workers);
         if (!names.equals(witnesses.names())
-                && (syncTracker.isMajorityResponsive(state)
+                && (syncTracker.findBlockingWitnesses(state).isEmpty()
                         || !runtime.rules().contains(FenceRule.OLD_SET_CONFIRMS_CHANGE))) {
             LOG.info("Changing the witnesses from {} to {}", witnesses.names(), names);
             changeWitnesses(new Operation.SetWitnesses(names));
@@ -153,7 +186,7 @@ final class ServingLeader {
         runningWitnessChange.thenRunAsync(this::updateWitnesses, scheduler);
     }
 
-    /** A commit that can never fit is rejected for good, unless another leader may have applied an earlier copy. */
+    /** A commit that can never fit is rejected permanently, unless another leader may have applied an earlier copy. */
     private static CommitResponse createSizeRefusal(CommitRequest request) {
         CommitResponse refusal = createRefusal(
                 "the commit has %d bytes of metadata, and the heap of the catalog allows %d bytes at a time"
@@ -167,7 +200,7 @@ final class ServingLeader {
                         .build();
     }
 
-    private static boolean removesWorkers(CommitRequest request) {
+    private static boolean changesLifecycles(CommitRequest request) {
         return request.getChanges().size() <= Delta.MAX_INLINE_MANIFEST_BYTES
                 && request.getWriteIdsCount() == 0
                 && ChangeReader.decodeChanges(request.getChanges()).stream()

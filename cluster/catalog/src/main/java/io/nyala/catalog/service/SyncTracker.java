@@ -2,29 +2,35 @@ package io.nyala.catalog.service;
 
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.NyalaException;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.FenceRule;
-import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** The catalog's half of the visibility fence: decides when a sync commit may be acknowledged. Confined to the scheduler. */
+/**
+ * The catalog's half of the visibility fence: decides when enough witnesses have a commit. That is a majority of the
+ * set, or all that remain if an operator has removed more. A removed witness may be only frozen, and then still answers
+ * polls, so it never counts in place of a remaining one. Confined to the scheduler.
+ */
 final class SyncTracker {
     private final CatalogStore store;
     private final WorkerRegistry workers;
+    private final ReportValidator validator;
     private final Set<FenceRule> rules;
     private final NavigableMap<Long, CompletableFuture<Void>> waitersByVersion = new TreeMap<>();
     private long visibleVersion;
 
-    SyncTracker(CatalogStore store, WorkerRegistry workers, Set<FenceRule> rules) {
+    SyncTracker(CatalogStore store, WorkerRegistry workers, ReportValidator validator, Set<FenceRule> rules) {
         this.store = store;
         this.workers = workers;
+        this.validator = validator;
         this.rules = rules;
     }
 
@@ -35,22 +41,28 @@ final class SyncTracker {
         return waiter;
     }
 
-    /** Whether a sync commit could be acknowledged now. */
-    boolean isMajorityResponsive(MetadataState state) {
+    /** Returns the unresponsive witnesses if they keep a sync commit from being acknowledged, and else an empty list. */
+    List<String> findBlockingWitnesses(MetadataState state) {
         WitnessSet witnesses = state.getWitnesses();
         return Stream.of(witnesses.names(), witnesses.previousNames())
-                .allMatch(names -> names.isEmpty()
-                        || names.stream()
-                                        .filter(name ->
-                                                workers.isResponsive(name) || workers.isRemovedAndStopped(state, name))
-                                        .count()
-                                >= WitnessSet.getMajority(names));
+                .flatMap(names -> {
+                    List<String> voters = listVoters(state, names);
+                    List<String> silentNames = voters.stream()
+                            .filter(name -> !workers.isResponsive(name) && !isAssumedToApply(state, name))
+                            .toList();
+                    return voters.size() - silentNames.size() < getRequiredCount(names, voters)
+                            ? silentNames.stream()
+                            : Stream.empty();
+                })
+                .distinct()
+                .toList();
     }
 
-    /** Whether a majority of the previous witnesses, if there are any, has applied the change of the set. */
+    /** Whether enough of the previous witnesses, if any remain, have applied the change of the set. */
     boolean isChangeApplied(MetadataState state) {
         WitnessSet witnesses = state.getWitnesses();
-        return getMajorityVersion(state, witnesses.previousNames()) >= witnesses.sinceVersion()
+        return listVoters(state, witnesses.previousNames()).isEmpty()
+                || getQuorumVersion(state, witnesses.previousNames()) >= witnesses.sinceVersion()
                 || !rules.contains(FenceRule.OLD_SET_CONFIRMS_CHANGE);
     }
 
@@ -61,15 +73,15 @@ final class SyncTracker {
         }
         MetadataState state = store.getState();
         WitnessSet witnesses = state.getWitnesses();
+        long versionBeforeChange =
+                Math.min(witnesses.sinceVersion() - 1, getQuorumVersion(state, witnesses.previousNames()));
+        visibleVersion = Math.max(visibleVersion, versionBeforeChange);
         if (!rules.contains(FenceRule.MAJORITY_APPLIES_COMMIT)) {
             visibleVersion = state.getVersion();
         } else if (isChangeApplied(state)) {
-            // Versions before the change are covered by the old majority that has applied the change itself.
-            visibleVersion = Math.max(
-                    visibleVersion,
-                    Math.max(witnesses.sinceVersion() - 1, getMajorityVersion(state, witnesses.names())));
-        } else {
-            visibleVersion = Math.max(visibleVersion, getMajorityVersion(state, witnesses.previousNames()));
+            long version = getQuorumVersion(state, witnesses.names());
+            // A witness that has applied its appointment reveals it; one that has not may follow another history.
+            visibleVersion = Math.max(visibleVersion, version >= witnesses.sinceVersion() ? version : 0);
         }
         while (!waitersByVersion.isEmpty() && waitersByVersion.firstKey() <= visibleVersion) {
             waitersByVersion.pollFirstEntry().getValue().complete(null);
@@ -81,27 +93,43 @@ final class SyncTracker {
         waitersByVersion.clear();
     }
 
-    /** With no witnesses every query reads the catalog itself, so every committed version is visible. */
-    private long getMajorityVersion(MetadataState state, List<String> names) {
-        long[] versions = names.stream()
-                .mapToLong(name -> Math.min(state.getVersion(), getDurableVersion(state, name)))
-                .sorted()
-                .toArray();
-        return names.isEmpty() ? state.getVersion() : versions[names.size() - WitnessSet.getMajority(names)];
+    /** A removed witness is left out once it is lost. If it was paused that long, it knows that it was. */
+    private List<String> listVoters(MetadataState state, List<String> names) {
+        return names.stream()
+                .filter(name -> !isRemoved(state, name) || !workers.isLost(name) || isAssumedToApply(state, name))
+                .toList();
     }
 
-    /** A report stays valid after its process has died, since a successor joins no read quorum until it has caught up. */
+    private static int getRequiredCount(List<String> names, List<String> voters) {
+        return Math.min(WitnessSet.getMajority(names), voters.size());
+    }
+
+    private long getQuorumVersion(MetadataState state, List<String> names) {
+        List<String> voters = listVoters(state, names);
+        long[] versions = voters.stream()
+                .mapToLong(name -> getDurableVersion(state, name))
+                .sorted()
+                .toArray();
+        return voters.isEmpty() ? 0 : versions[voters.size() - getRequiredCount(names, voters)];
+    }
+
     private long getDurableVersion(MetadataState state, String name) {
-        if (workers.isRemovedAndStopped(state, name)) {
+        if (isAssumedToApply(state, name)) {
             return state.getVersion();
         }
         WorkerRegistry.Worker worker = workers.findWorker(name);
-        if (worker == null) {
-            return 0;
-        }
-        LogPosition durable = worker.report().getDurable();
-        return store.findChainHash(durable.getVersion()).equals(OptionalLong.of(durable.getChainHash()))
-                ? durable.getVersion()
+        return worker != null
+                        && validator.isValid(worker.report())
+                        && Histories.containsPosition(state, worker.report().getDurable())
+                ? worker.report().getDurable().getVersion()
                 : 0;
+    }
+
+    private boolean isAssumedToApply(MetadataState state, String name) {
+        return !rules.contains(FenceRule.REMOVED_WITNESS_APPLIES_NOTHING) && isRemoved(state, name);
+    }
+
+    private static boolean isRemoved(MetadataState state, String name) {
+        return state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED;
     }
 }

@@ -1,5 +1,7 @@
 package io.nyala.catalog.service;
 
+import java.util.LinkedHashMap;
+import java.util.Set;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.state.MetadataState;
@@ -23,11 +25,14 @@ final class WorkerRegistry {
     static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int UNRESPONSIVE_TICK_COUNT = 30;
     private static final int LOST_TICK_COUNT = 50;
+    private static final int ABANDON_TICK_COUNT = 100;
 
     private final Map<String, Worker> workers =
             new TreeMap<>(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
     private long tickCount;
     private long resetTick;
+    private Set<String> abandonedNames = Set.of();
+    private long abandonTick;
 
     record Worker(NodeIdentity identity, Connection connection, WorkerReport report, long reportTick) {
         String getName() {
@@ -52,11 +57,10 @@ final class WorkerRegistry {
         resetTick = tickCount;
     }
 
-    /** Returns the worker's previous entry. */
-    @Nullable
     Worker recordReport(Connection connection, WorkerReport report) {
-        return workers.put(
-                connection.getPeer().name(), new Worker(connection.getPeer(), connection, report, tickCount));
+        Worker worker = new Worker(connection.getPeer(), connection, report, tickCount);
+        workers.put(worker.getName(), worker);
+        return worker;
     }
 
     @Nullable
@@ -73,14 +77,24 @@ final class WorkerRegistry {
         return workers.values().stream().filter(worker -> worker.connection().isOpen());
     }
 
-    /** A removed worker that has stopped never answers a poll again, so no read quorum can rely on it. */
-    boolean isRemovedAndStopped(MetadataState state, String name) {
-        return state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED && !isConnected(name);
+    /** Returns the reports that the connected workers, except abandoned ones, have sent since an announcement. */
+    Map<String, WorkerReport> collectReports(long announcementId) {
+        Map<String, WorkerReport> reports = new LinkedHashMap<>();
+        Set<String> ignoredNames = getAbandonedNames();
+        getConnectedWorkers()
+                .filter(worker -> worker.report().getAnnouncementId() == announcementId && !ignoredNames.contains(worker.getName()))
+                .forEach(worker -> reports.put(worker.getName(), worker.report()));
+        return reports;
     }
 
-    private boolean isConnected(String name) {
-        Worker worker = workers.get(name);
-        return worker != null && worker.connection().isOpen();
+    /** Records the nodes that an operator has given up. The decision expires, so that it covers no later outage. */
+    void abandonNodes(Set<String> names) {
+        abandonedNames = names;
+        abandonTick = tickCount;
+    }
+
+    Set<String> getAbandonedNames() {
+        return tickCount - abandonTick < ABANDON_TICK_COUNT ? abandonedNames : Set.of();
     }
 
     boolean isResponsive(String name) {

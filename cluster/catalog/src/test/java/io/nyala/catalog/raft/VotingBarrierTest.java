@@ -3,49 +3,76 @@ package io.nyala.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.catalog.proto.ReplicaStatus;
+import io.nyala.metadata.fence.RecoveryState;
 import java.util.List;
+import java.util.Map;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class VotingBarrierTest {
-    private static final long UNUSED_TERM = 1000;
+    private static final long UNUSED_TERM = 100_000;
     private static final TermIndex OLD_ENTRY = TermIndex.valueOf(2, 10);
     private static final TermIndex NEW_ENTRY = TermIndex.valueOf(5, 30);
+    private static final Map<String, ReplicaStatus> ONE_PEER = Map.of("b", createStatus(2, OLD_ENTRY));
+    private static final Map<String, ReplicaStatus> BOTH_PEERS =
+            Map.of("b", createStatus(2, OLD_ENTRY), "c", createStatus(6, NEW_ENTRY));
 
-    private final VotingBarrier barrier = new VotingBarrier(3);
+    private final VotingBarrier barrier = new VotingBarrier(List.of("a", "b", "c"), "a", RecoveryState.RESTARTED);
 
     @Test
     void restartedReplicaTakesNoPartUntilItHasComparedLogs() {
-        barrier.recordStatuses(OLD_ENTRY, List.of(createStatus(2, OLD_ENTRY)), false, UNUSED_TERM);
-
+        barrier.recordStatuses(OLD_ENTRY, ONE_PEER, false, _ -> false, UNUSED_TERM);
         assertThat(barrier.mayFollow(9)).isFalse();
         assertThat(barrier.mayVote(true, 9, NEW_ENTRY)).isFalse();
     }
 
     @Test
     void replicaActsAsIfItHadTheMostAdvancedLogAndTerm() {
-        barrier.recordStatuses(
-                OLD_ENTRY, List.of(createStatus(2, OLD_ENTRY), createStatus(6, NEW_ENTRY)), false, UNUSED_TERM);
-
+        barrier.recordStatuses(OLD_ENTRY, BOTH_PEERS, false, _ -> false, UNUSED_TERM);
         assertThat(barrier.mayFollow(5)).as("a deposed leader").isFalse();
         assertThat(barrier.mayFollow(6)).isTrue();
-        assertThat(barrier.mayVote(false, 6, NEW_ENTRY))
-                .as("a term in which it may have voted")
-                .isFalse();
-        assertThat(barrier.mayVote(false, 7, OLD_ENTRY))
-                .as("a log that lacks what it may have acknowledged")
-                .isFalse();
+        assertThat(barrier.mayVote(false, 6, NEW_ENTRY)).as("a term in which it may have voted").isFalse();
+        assertThat(barrier.mayVote(false, 7, OLD_ENTRY)).as("a log that lacks what it may have acknowledged").isFalse();
         assertThat(barrier.mayVote(false, 7, NEW_ENTRY)).isTrue();
-        assertThat(barrier.isTrusted()).isFalse();
+        assertThat(barrier.isCaughtUp()).isFalse();
     }
 
     @Test
-    void majorityWithoutThirdReplicaMovesToUnusedTermAndIsNotTrusted() {
-        barrier.recordStatuses(OLD_ENTRY, List.of(createStatus(2, OLD_ENTRY)), true, UNUSED_TERM);
-
+    void majorityWithEvidenceMovesToUnusedTerm() {
+        barrier.recordStatuses(OLD_ENTRY, ONE_PEER, false, states -> states.get("c") == RecoveryState.SILENT, UNUSED_TERM);
         assertThat(barrier.mayVote(false, 3, OLD_ENTRY)).isFalse();
         assertThat(barrier.mayVote(false, UNUSED_TERM + 1, OLD_ENTRY)).isTrue();
-        assertThat(barrier.isTrusted()).isFalse();
+        assertThat(barrier.isCaughtUp()).isFalse();
+    }
+
+    @Test
+    void stalledElectionGivesUpTheMostAdvancedLogOnlyWithEvidence() {
+        barrier.recordStatuses(OLD_ENTRY, BOTH_PEERS, true, _ -> false, UNUSED_TERM);
+        assertThat(barrier.mayVote(false, UNUSED_TERM + 1, OLD_ENTRY)).isFalse();
+        barrier.recordStatuses(OLD_ENTRY, BOTH_PEERS, true, _ -> true, UNUSED_TERM);
+        assertThat(barrier.mayVote(false, 7, OLD_ENTRY)).as("a term that the absent log may have used").isFalse();
+        assertThat(barrier.mayVote(false, UNUSED_TERM + 1, OLD_ENTRY)).isTrue();
+    }
+
+    @Test
+    void replicaCatchesUpOnlyWithTheLogOfAServingLeader() {
+        barrier.recordStatuses(NEW_ENTRY, BOTH_PEERS, false, _ -> false, UNUSED_TERM);
+        assertThat(barrier.isCaughtUp()).isFalse();
+        TermIndex leaderEntry = TermIndex.valueOf(7, 32);
+        Map<String, ReplicaStatus> statuses = Map.of(
+                "b", createStatus(2, OLD_ENTRY), "c", createStatus(7, leaderEntry).toBuilder().setServing(true).build());
+        barrier.recordStatuses(NEW_ENTRY, statuses, false, _ -> false, UNUSED_TERM);
+        assertThat(barrier.isCaughtUp()).isFalse();
+        barrier.recordStatuses(leaderEntry, statuses, false, _ -> false, UNUSED_TERM);
+        assertThat(barrier.isCaughtUp()).isTrue();
+    }
+
+    @Test
+    void leaderCountsOnlyItsFollowers() {
+        barrier.recordStatuses(NEW_ENTRY, BOTH_PEERS, false, _ -> false, UNUSED_TERM);
+        assertThat(barrier.getReplicaStates(NEW_ENTRY.getTerm()))
+                .containsEntry("b", RecoveryState.SILENT)
+                .containsEntry("c", RecoveryState.RESTARTED);
     }
 
     private static ReplicaStatus createStatus(long term, TermIndex lastEntry) {

@@ -1,150 +1,177 @@
 package io.nyala.metadata.fence;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.WitnessReply;
-import io.nyala.metadata.protocol.LogPositions;
+import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.Scheduler;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to bring the local state up to every sync commit that was acknowledged before the attempt began. It polls
- * the witnesses, and also reads the catalog if they are late or too few. Confined to the scheduler.
+ * One attempt to bring the local state up to every sync commit that was acknowledged before the attempt began. It ends
+ * when the replies that the local state contains satisfy the RecoveryRule. It also reads the catalog if the witnesses
+ * are late or cannot suffice. Confined to the scheduler.
  */
 final class FenceRound {
     private static final Duration CATALOG_READ_DELAY = Duration.ofMillis(300);
 
+    final CompletableFuture<Void> result = new CompletableFuture<>();
     private final FenceEnvironment environment;
     private final Scheduler scheduler;
     private final Set<FenceRule> rules;
-    private final CompletableFuture<Void> result = new CompletableFuture<>();
+    private final boolean recovering;
+    private final WitnessSet firstWitnesses;
+    private final Set<String> polledNames = new HashSet<>();
+    private final Set<String> pendingNames = new HashSet<>();
+    private final Map<String, WitnessReply> replies = new HashMap<>();
+    private boolean catchingUp;
     private boolean catalogReadStarted;
-    private @Nullable Throwable catalogError;
-    private Poll poll;
+    private boolean catalogReadFailed;
 
-    private enum PollState {
-        COLLECTING,
-        /** All witnesses have replied, but too few have caught up: the catalog is the better source if it answers. */
-        AWAITING_CATALOG,
-        CATCHING_UP,
-        FAILED
-    }
-
-    private static final class Poll {
-        final WitnessSet witnesses;
-        PollState state = PollState.COLLECTING;
-        int replyCount;
-        int caughtUpCount;
-        int emptyCount;
-        int failureCount;
-        String highestName = "";
-        LogPosition highestPosition = LogPosition.getDefaultInstance();
-
-        Poll(WitnessSet witnesses) {
-            this.witnesses = witnesses;
-        }
-    }
-
-    FenceRound(FenceEnvironment environment, Scheduler scheduler, Set<FenceRule> rules) {
+    FenceRound(FenceEnvironment environment, Scheduler scheduler, Set<FenceRule> rules, boolean recovering) {
         this.environment = environment;
         this.scheduler = scheduler;
         this.rules = rules;
-        this.poll = new Poll(environment.getState().getWitnesses());
+        this.recovering = recovering;
+        this.firstWitnesses = environment.getState().getWitnesses();
     }
 
     /** The result completes on the scheduler. */
     CompletableFuture<Void> start() {
         Registration timer = scheduler.schedule(CATALOG_READ_DELAY, this::readCatalog);
         result.whenComplete((_, _) -> timer.close());
-        sendPoll(poll);
+        evaluateReplies();
         return result;
     }
 
-    private void sendPoll(Poll newPoll) {
-        poll = newPoll;
-        if (newPoll.witnesses.names().isEmpty()) {
-            failPoll(newPoll);
-        }
-        for (String name : newPoll.witnesses.names()) {
-            environment.pollWitness(name).whenCompleteAsync((reply, _) -> handleReply(newPoll, name, reply), scheduler);
-        }
+    /** Returns the nodes whose answers this round lacks. */
+    List<String> listAwaitedNodes() {
+        MetadataState state = environment.getState();
+        return findAwaitedNodes(state, position -> Histories.containsPosition(state, position), Set.of());
     }
 
-    private void handleReply(Poll target, String name, @Nullable WitnessReply reply) {
-        if (target.state != PollState.COLLECTING || result.isDone()) {
+    private void evaluateReplies() {
+        if (result.isDone()) {
             return;
         }
-        if (reply == null) {
-            target.failureCount++;
-        } else {
-            target.replyCount++;
-            target.emptyCount += reply.getPosition().getVersion() == 0 ? 1 : 0;
-            target.caughtUpCount += reply.getCaughtUp() || !rules.contains(FenceRule.CATCH_UP_AFTER_RESTART) ? 1 : 0;
-            if (LogPositions.ORDER.compare(reply.getPosition(), target.highestPosition) > 0) {
-                target.highestName = name;
-                target.highestPosition = reply.getPosition();
+        MetadataState state = environment.getState();
+        getWitnesses(state).names().forEach(this::pollWitness);
+        getWitnesses(state).previousNames().forEach(this::pollWitness);
+        if (!pendingNames.isEmpty()
+                && polledNames.size() - pendingNames.size() < WitnessSet.getReadQuorum(getWitnesses(state).names())) {
+            return;
+        }
+        Predicate<LogPosition> isContained = position -> Histories.containsPosition(state, position);
+        if (!replies.isEmpty() && findAwaitedNodes(state, isContained, Set.of()).isEmpty()) {
+            result.complete(null);
+            return;
+        }
+        if (catchingUp) {
+            return;
+        }
+        Predicate<LogPosition> isReachable =
+                isContained.or(position -> Histories.ORDER.compare(position, state.getPosition()) > 0);
+        String highestName = replies.keySet().stream()
+                .filter(name -> isReachable.and(isContained.negate()).test(getPosition(name)))
+                .max(Comparator.comparing(this::getPosition, Histories.ORDER))
+                .orElse(null);
+        boolean maySucceed = findAwaitedNodes(state, isReachable, pendingNames).isEmpty();
+        // If this set cannot suffice, the state of a witness that is ahead may name another one.
+        if (highestName != null
+                && (!maySucceed || findAwaitedNodes(state, isReachable, Set.of()).isEmpty())) {
+            catchUp(highestName);
+        } else if (!maySucceed) {
+            readCatalog();
+            if (catalogReadFailed && pendingNames.isEmpty()) {
+                result.completeExceptionally(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the fence has no evidence"));
             }
         }
-        List<String> names = target.witnesses.names();
-        int pendingCount = names.size() - target.replyCount - target.failureCount;
-        if (target.caughtUpCount >= WitnessSet.getReadQuorum(names)) {
-            catchUp(target);
-        } else if (target.emptyCount >= WitnessSet.getMajority(names)
-                || (names.size() == 1 && environment.countWorkers() > 1)) {
-            // Empty disks may have been the only ones with a commit, and one old disk could hide that a lone witness
-            // has been joined by others.
-            failPoll(target);
-        } else if (target.replyCount == names.size() && catalogError == null && environment.mayReachCatalog()) {
-            target.state = PollState.AWAITING_CATALOG;
-            readCatalog();
-        } else if (target.replyCount == names.size()) {
-            catchUp(target);
-        } else if (target.failureCount > 0 && target.caughtUpCount + pendingCount < WitnessSet.getReadQuorum(names)) {
-            failPoll(target);
+    }
+
+    private WitnessSet getWitnesses(MetadataState state) {
+        return rules.contains(FenceRule.REPEAT_POLL_ON_NEW_SET) ? state.getWitnesses() : firstWitnesses;
+    }
+
+    private LogPosition getPosition(String name) {
+        return replies.getOrDefault(name, WitnessReply.getDefaultInstance()).getPosition();
+    }
+
+    /**
+     * @param isAccepted selects the replies that count
+     * @param assumedNames the witnesses that are assumed to answer as CONTINUOUS
+     */
+    private List<String> findAwaitedNodes(
+            MetadataState state, Predicate<LogPosition> isAccepted, Set<String> assumedNames) {
+        Function<String, RecoveryState> witnessStates = name -> {
+            WitnessReply reply = replies.get(name);
+            if (state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED) {
+                return RecoveryState.SILENT;
+            } else if (reply == null || !isAccepted.test(reply.getPosition())) {
+                return assumedNames.contains(name) ? RecoveryState.CONTINUOUS : RecoveryState.SILENT;
+            }
+            return RecoveryState.fromAnswer(
+                    reply.getCaughtUp() || !rules.contains(FenceRule.CATCH_UP_AFTER_RESTART), reply.getEmptyDisk());
+        };
+        WitnessSet witnesses = getWitnesses(state);
+        List<String> silentNames = witnesses.names().stream()
+                .filter(name -> witnessStates.apply(name) == RecoveryState.SILENT)
+                .toList();
+        if (silentNames.isEmpty() && !replies.isEmpty() && !rules.contains(FenceRule.FENCE_COUNTS_SILENT_REPLICAS)) {
+            return List.of();
+        }
+        List<String> awaitedNames = RecoveryRule.findAwaitedNodes(environment.getReplicaStates(), witnesses, witnessStates);
+        // Witnesses that were all paused may all have been removed meanwhile, and then hold no later commit.
+        boolean allWerePaused = witnesses.names().stream()
+                .allMatch(name -> silentNames.contains(name)
+                        || replies.getOrDefault(name, WitnessReply.getDefaultInstance()).getPaused());
+        return awaitedNames.isEmpty() && allWerePaused ? silentNames : awaitedNames;
+    }
+
+    private void pollWitness(String name) {
+        if (polledNames.add(name)) {
+            pendingNames.add(name);
+            environment
+                    .pollWitness(name, recovering)
+                    .whenCompleteAsync((reply, _) -> handleReply(name, reply), scheduler);
         }
     }
 
-    private void catchUp(Poll target) {
-        target.state = PollState.CATCHING_UP;
-        if (!LogPositions.isBehind(environment.getState(), target.highestPosition)) {
-            finishPoll(target);
-            return;
+    private void handleReply(String name, @Nullable WitnessReply reply) {
+        pendingNames.remove(name);
+        if (reply != null) {
+            replies.put(name, reply);
         }
+        evaluateReplies();
+    }
+
+    private void catchUp(String name) {
+        catchingUp = true;
         environment
-                .catchUpFromWitness(target.highestName, target.highestPosition)
+                .catchUpFromWitness(name, getPosition(name))
                 .whenCompleteAsync(
-                        (_, error) -> {
-                            if (error == null) {
-                                finishPoll(target);
-                            } else {
-                                failPoll(target);
+                        (_, _) -> {
+                            catchingUp = false;
+                            if (!Histories.containsPosition(environment.getState(), getPosition(name))) {
+                                replies.remove(name);
                             }
+                            evaluateReplies();
                         },
                         scheduler);
-    }
-
-    private void finishPoll(Poll target) {
-        WitnessSet witnesses = environment.getState().getWitnesses();
-        boolean sameSet = witnesses.sinceVersion() == target.witnesses.sinceVersion()
-                && witnesses.names().equals(target.witnesses.names());
-        if (sameSet || !rules.contains(FenceRule.REPEAT_POLL_ON_NEW_SET)) {
-            result.complete(null);
-        } else if (!result.isDone()) {
-            sendPoll(new Poll(witnesses));
-        }
-    }
-
-    private void failPoll(Poll target) {
-        target.state = PollState.FAILED;
-        if (catalogError != null) {
-            result.completeExceptionally(catalogError);
-        }
-        readCatalog();
     }
 
     private void readCatalog() {
@@ -156,14 +183,11 @@ final class FenceRound {
                 .catchUpFromCatalog()
                 .whenCompleteAsync(
                         (_, error) -> {
-                            catalogError = error;
                             if (error == null) {
                                 result.complete(null);
-                            } else if (poll.state == PollState.AWAITING_CATALOG) {
-                                catchUp(poll);
-                            } else if (poll.state == PollState.FAILED) {
-                                result.completeExceptionally(error);
                             }
+                            catalogReadFailed = true;
+                            evaluateReplies();
                         },
                         scheduler);
     }

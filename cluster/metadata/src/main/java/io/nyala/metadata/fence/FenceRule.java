@@ -3,7 +3,7 @@ package io.nyala.metadata.fence;
 import java.util.Set;
 
 /**
- * The conditions without which the visibility fence serves stale metadata. The product always applies all of them; the
+ * The conditions without which a read is stale or a commit is lost. The product always applies all of them; the
  * simulation leaves out one at a time to prove that it would notice.
  */
 public enum FenceRule {
@@ -13,8 +13,22 @@ public enum FenceRule {
     OLD_SET_CONFIRMS_CHANGE,
     /** A poll that reveals a new witness set is repeated on that set. */
     REPEAT_POLL_ON_NEW_SET,
-    /** A restarted worker counts toward a read quorum only after it has caught up with the catalog. */
-    CATCH_UP_AFTER_RESTART;
+    /** A restarted worker counts as continuous only after it has caught up. */
+    CATCH_UP_AFTER_RESTART,
+    /** A catalog leader waits for the RecoveryRule however long that takes. */
+    LEADER_WAITS_FOR_EVIDENCE,
+    /** Answers of all witnesses do not replace the RecoveryRule, since silent catalog replicas are holders too. */
+    FENCE_COUNTS_SILENT_REPLICAS,
+    /** A commit without sync is acknowledged only once all catalog replicas or a majority of the witnesses have it. */
+    UNSYNCHRONIZED_COMMIT_IS_DURABLE,
+    /** A worker never replaces its metadata by a history that lacks one of its commits. */
+    WORKER_KEEPS_FORKED_HISTORY,
+    /** A catalog leader never replaces its metadata by a history that lacks one of its commits. */
+    LEADER_KEEPS_FORKED_HISTORY,
+    /** A removed witness is not counted as having applied a commit. */
+    REMOVED_WITNESS_APPLIES_NOTHING,
+    /** A leader discards the reports that precede a witness's restart, or its answer to a recovering node. */
+    RECOVERY_INVALIDATES_REPORTS;
 
     public static final Set<FenceRule> ALL = Set.of(values());
 }

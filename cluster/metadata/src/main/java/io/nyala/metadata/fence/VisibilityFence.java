@@ -1,5 +1,6 @@
 package io.nyala.metadata.fence;
 
+import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
@@ -29,12 +30,15 @@ public final class VisibilityFence {
     private final Set<FenceRule> rules;
     private List<Request> queuedRequests = new ArrayList<>();
     private int runningRoundCount;
+    private volatile List<String> awaitedNames = List.of();
 
     private static final class Request {
         final long minVersion;
         final boolean allowStale;
         final CompletableFuture<MetadataSnapshot> result = new CompletableFuture<>();
         int failedRoundCount;
+
+        @Nullable FenceRound lastRound;
 
         Request(long minVersion, boolean allowStale) {
             this.minVersion = minVersion;
@@ -63,6 +67,35 @@ public final class VisibilityFence {
         return request.result;
     }
 
+    /**
+     * Runs one round for this worker itself, and completes on the scheduler. Call on the scheduler.
+     *
+     * @param recovering whether the worker will count as caught up if the round succeeds
+     */
+    public CompletableFuture<Void> verifyState(boolean recovering) {
+        return runRound(new FenceRound(environment, scheduler, rules, recovering));
+    }
+
+    /** Returns the nodes whose answers the last round lacked, or an empty list if it succeeded. Thread-safe. */
+    public List<String> getAwaitedNames() {
+        return awaitedNames;
+    }
+
+    /** Returns why reads fail, given the nodes whose answers are missing. */
+    public String describeWait(List<String> names) {
+        return "cannot verify that this worker's metadata is current: it waits for an answer from %s; %s"
+                .formatted(String.join(", ", names), environment.describeCatalogOutage());
+    }
+
+    private CompletableFuture<Void> runRound(FenceRound round) {
+        return round.start().whenComplete((_, error) -> {
+            awaitedNames = error == null ? List.of() : round.listAwaitedNodes();
+            if (error != null) {
+                environment.catchUpFromAnyPeer();
+            }
+        });
+    }
+
     private void enqueueRequest(Request request) {
         queuedRequests.add(request);
         startRound();
@@ -76,11 +109,10 @@ public final class VisibilityFence {
         List<Request> requests = queuedRequests;
         queuedRequests = new ArrayList<>();
         runningRoundCount++;
-        new FenceRound(environment, scheduler, rules).start().whenComplete((_, error) -> {
+        FenceRound round = new FenceRound(environment, scheduler, rules, false);
+        requests.forEach(request -> request.lastRound = round);
+        runRound(round).whenComplete((_, error) -> {
             runningRoundCount--;
-            if (error != null) {
-                environment.catchUpFromAnyPeer();
-            }
             requests.forEach(error == null ? this::finishFenced : this::retryRequest);
             startRound();
         });
@@ -139,8 +171,7 @@ public final class VisibilityFence {
                                         .formatted(state.getVersion(), request.minVersion))
                         : new NyalaException(
                                         SqlState.CANNOT_CONNECT_NOW,
-                                        "cannot verify that this worker's metadata is current: neither a quorum of the witnesses "
-                                                + state.getWitnessNames() + " nor the catalog service is reachable")
-                                .withHint("SET allow_stale_reads = on reads the last known metadata."));
+describeWait(request.lastRound == null ? awaitedNames : request.lastRound.listAwaitedNodes()))
+                                .withHint("Start those nodes; catalog replicas are named by address. SET allow_stale_reads = on reads the last known metadata."));
     }
 }

@@ -23,6 +23,12 @@ public final class MetadataMessages {
     /** Catalog to worker: a BlobRequest, answered by an empty response once the worker has the blobs. */
     public static final int PREFETCH_BLOBS = 37;
 
+    /** Operator to catalog: a RecoveryRequest, answered by a RecoveryResponse. */
+    public static final int RECOVER = 38;
+
+    /** As POLL_WITNESS, from a restarted worker that will count as caught up because of the answers. */
+    public static final int POLL_FOR_RECOVERY = 39;
+
     private MetadataMessages() {}
 
     /** Returns the bytes of metadata that transport has received by any route, manifests and catch-up included. */

@@ -157,6 +157,7 @@ public final class MetadataState implements MetadataSnapshot {
                 .setVersion(version)
                 .setChainHash(chainHash)
                 .setEpoch(epoch)
+                .setEpochId(lineage.getEpochId())
                 .build();
     }
 

@@ -1,5 +1,8 @@
 package io.nyala.metadata.store;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.nyala.common.DurableFiles;
 import io.nyala.metadata.codec.Blob;
@@ -82,6 +85,23 @@ public final class FileReplicaStorage implements ReplicaStorage {
     }
 
     @Override
+    public Optional<String> readMarker(Marker marker) throws IOException {
+        Path file = getMarkerPath(marker);
+        return Files.exists(file) ? Optional.of(Files.readString(file)) : Optional.empty();
+    }
+
+    @Override
+    public void writeMarker(Marker marker, String content) throws IOException {
+        DurableFiles.replaceFile(getMarkerPath(marker), content.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** A deletion that a power loss undoes only makes the next recovery more careful. */
+    @Override
+    public void deleteMarker(Marker marker) throws IOException {
+        Files.deleteIfExists(getMarkerPath(marker));
+    }
+
+    @Override
     public void appendVersions(List<MetadataEditor.Result> versions) throws IOException {
         List<Delta> deltas = versions.stream().map(MetadataEditor.Result::delta).toList();
         if (log == null) {
@@ -149,6 +169,10 @@ public final class FileReplicaStorage implements ReplicaStorage {
                             Long.valueOf(file.getFileName().toString().substring(prefix.length())), file));
         }
         return filesByNumber;
+    }
+
+    private Path getMarkerPath(Marker marker) {
+        return directory.resolve(marker.name().toLowerCase(Locale.ROOT));
     }
 
     private static long getReplayCost(Delta delta) {

@@ -1,5 +1,6 @@
 package io.nyala.metadata.store;
 
+import java.util.Optional;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
@@ -10,6 +11,20 @@ import java.util.function.Consumer;
 
 /** A worker's persistent copy of the metadata. Except for storeBlobs, calls come from one thread at a time. */
 public interface ReplicaStorage extends Closeable {
+    /** A durable fact about the stored state. */
+    enum Marker {
+        /** The state began on an empty disk and has not caught up since, so it counts as an empty disk in a recovery. */
+        INCOMPLETE,
+        /** The state has commits that the cluster's history lacks. The content is the message for the operator. */
+        FORKED
+    }
+
+    Optional<String> readMarker(Marker marker) throws IOException;
+
+    void writeMarker(Marker marker, String content) throws IOException;
+
+    void deleteMarker(Marker marker) throws IOException;
+
     /**
      * Returns the last stored state, or MetadataState.INITIAL if there is none or it is damaged, and passes each delta
      * that it replays to replayListener. The returned state is durable.

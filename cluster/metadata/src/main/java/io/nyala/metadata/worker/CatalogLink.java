@@ -1,5 +1,9 @@
 package io.nyala.metadata.worker;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import io.nyala.rpc.ConnectionClosedException;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -39,9 +43,11 @@ final class CatalogLink implements AutoCloseable {
     private final Scheduler scheduler;
     private final List<Endpoint> endpoints;
     private final Supplier<WorkerReport.Builder> reportSource;
+    private final Runnable recoveryListener;
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private volatile @Nullable Leader leader;
     private volatile long outageStartNanos;
+    private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
     private Registration reportTimer = () -> {};
     private volatile boolean closed;
 
@@ -56,12 +62,16 @@ final class CatalogLink implements AutoCloseable {
 
         LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
 
+        @Nullable ConnectionClosedException lastFailure;
+
         Endpoint(NodeAddress address) {
             this.address = address;
         }
     }
 
-    CatalogLink(RpcTransport transport, List<NodeAddress> addresses, Supplier<WorkerReport.Builder> reportSource) {
+    /** @param recoveryListener is called before the first report to a leader that verifies its log */
+    CatalogLink(RpcTransport transport, List<NodeAddress> addresses, Supplier<WorkerReport.Builder> reportSource, Runnable recoveryListener) {
+        this.recoveryListener = recoveryListener;
         this.transport = transport;
         this.scheduler = transport.getScheduler();
         this.endpoints = addresses.stream().map(Endpoint::new).toList();
@@ -91,7 +101,30 @@ final class CatalogLink implements AutoCloseable {
         return leader != null ? 0 : scheduler.getNanos() - outageStartNanos;
     }
 
-    boolean mayReachLeader() {
+    List<NodeAddress> listAddresses() {
+        return endpoints.stream().map(endpoint -> endpoint.address).toList();
+    }
+
+    /** Returns why the reachable catalog replicas do not serve. Its reason is empty if one does, or none is reachable. */
+    RecoveryStatus getRecoveryStatus() {
+        return recoveryStatus;
+    }
+
+    String describeOutage() {
+        String reason = recoveryStatus.getReason();
+        return "the catalog service is unavailable" + (reason.isEmpty() ? "" : ": " + reason);
+    }
+
+    /** Returns the refusal if a majority of the catalog replicas is of another cluster. Call on the scheduler. */
+    Optional<String> findClusterMismatch() {
+        List<ConnectionClosedException> refusals = endpoints.stream()
+                .flatMap(endpoint -> Stream.ofNullable(endpoint.lastFailure))
+                .filter(failure -> failure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER)
+                .toList();
+        return refusals.size() > endpoints.size() / 2 ? Optional.of(refusals.getFirst().getMessage()) : Optional.empty();
+    }
+
+    private boolean mayReachLeader() {
         return getOutageNanos() < DISCOVERY_NANOS;
     }
 
@@ -117,7 +150,7 @@ final class CatalogLink implements AutoCloseable {
         }
         if (!mayReachLeader()) {
             return CompletableFuture.failedFuture(
-                    new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the catalog service is unavailable"));
+                    new NyalaException(SqlState.CANNOT_CONNECT_NOW, describeOutage()));
         }
         CompletableFuture<Void> delay = new CompletableFuture<>();
         scheduler.schedule(Duration.ofMillis(50), () -> delay.complete(null));
@@ -138,7 +171,8 @@ final class CatalogLink implements AutoCloseable {
         endpoint.connection = connection;
         sendReport(endpoint);
         Registration watch = connection.watch();
-        connection.addCloseListener(_ -> {
+        connection.addCloseListener(failure -> {
+endpoint.lastFailure = failure;
             watch.close();
             endpoint.connection = null;
             endpoint.announcement = LeaderAnnouncement.getDefaultInstance();
@@ -155,6 +189,7 @@ final class CatalogLink implements AutoCloseable {
                     reportSource
                             .get()
                             .setAnnouncementId(endpoint.announcement.getAnnouncementId())
+.setReportRound(endpoint.announcement.getReportRound())
                             .build());
         }
     }
@@ -162,17 +197,31 @@ final class CatalogLink implements AutoCloseable {
     private void handleAnnouncement(InboundMessage message) {
         for (Endpoint endpoint : endpoints) {
             if (endpoint.connection == message.getConnection()) {
-                endpoint.announcement = message.parsePayload(LeaderAnnouncement.parser());
+                LeaderAnnouncement announcement = message.parsePayload(LeaderAnnouncement.parser());
+                if (announcement.getLeading()
+                        && !announcement.getServing()
+                        && announcement.getAnnouncementId() != endpoint.announcement.getAnnouncementId()) {
+                    recoveryListener.run();
+                }
+                endpoint.announcement = announcement;
+                endpoint.lastFailure = null;
                 sendReport(endpoint);
                 updateLeader();
             }
         }
     }
 
+    /** A leader is left as soon as a later one verifies, whose history may lack the last deltas of the former. */
     private void updateLeader() {
+        recoveryStatus = endpoints.stream()
+                .map(endpoint -> endpoint.announcement)
+                .max(Comparator.comparingLong(LeaderAnnouncement::getTerm)
+                        .thenComparing(announcement -> announcement.getRecovery().getReason()))
+                .orElse(LeaderAnnouncement.getDefaultInstance())
+                .getRecovery();
         Leader newLeader = endpoints.stream()
-                .filter(endpoint -> endpoint.announcement.getServing())
                 .max(Comparator.comparingLong(endpoint -> endpoint.announcement.getTerm()))
+                .filter(endpoint -> endpoint.announcement.getServing())
                 .map(endpoint -> new Leader(
                         endpoint.address,
                         Objects.requireNonNull(endpoint.connection),

@@ -26,7 +26,6 @@ final class CommitAttempt {
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long MIN_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final String CATALOG_UNAVAILABLE = "the catalog service is unavailable";
 
     private final RpcTransport transport;
     private final Scheduler scheduler;
@@ -39,12 +38,13 @@ final class CommitAttempt {
     /** The copies that have been sent and not refused, and so may be applied. */
     private int undecidedCount;
 
-    private String lastObstacle = CATALOG_UNAVAILABLE;
+    private String lastObstacle;
 
     CommitAttempt(RpcTransport transport, CatalogLink link, CommitRequest request, Duration baseTimeout) {
         this.transport = transport;
         this.scheduler = transport.getScheduler();
         this.link = link;
+        this.lastObstacle = link.describeOutage();
         this.request = request;
         this.timeout = baseTimeout.plusSeconds(request.getChanges().size() / BYTES_PER_EXTRA_SECOND);
         this.startNanos = scheduler.getNanos();
@@ -63,7 +63,7 @@ final class CommitAttempt {
     private void sendRequest() {
         CatalogLink.Leader leader = link.findLeader();
         if (leader == null) {
-            lastObstacle = CATALOG_UNAVAILABLE;
+            lastObstacle = link.describeOutage();
             if (undecidedCount == 0
                     && link.getOutageNanos() > MAX_OUTAGE_NANOS
                     && scheduler.getNanos() - startNanos > MIN_WAIT_NANOS) {
@@ -107,7 +107,7 @@ final class CommitAttempt {
         if (undecidedCount == 0 || request.getCommitId() == 0) {
             result.completeExceptionally(new NyalaException(
                             SqlState.CANNOT_CONNECT_NOW, "cannot change data or metadata now: " + lastObstacle)
-                    .withHint("Nothing was changed. Reads are not affected."));
+                    .withHint("Nothing was changed."));
         } else {
             result.completeExceptionally(new NyalaException(
                             SqlState.STATEMENT_COMPLETION_UNKNOWN,

@@ -1,5 +1,13 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.common.SqlState;
+import io.nyala.common.NyalaException;
+import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.ClusterIdentity;
+import io.nyala.metadata.state.Histories;
 import com.google.protobuf.ByteString;
 import io.nyala.common.MonotonicClock;
 import io.nyala.metadata.FileDeletion;
@@ -7,7 +15,6 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
 import io.nyala.metadata.proto.LogPosition;
-import io.nyala.metadata.protocol.LogPositions;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.SkippedDeletions;
@@ -35,7 +42,13 @@ final class MetadataReplica implements TopicSource {
     private static final int RETAINED_LOG_BYTES = 1 << 20;
     private static final long STORAGE_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** Completes with the reason once this replica must serve no more. */
+    final CompletableFuture<String> haltReason = new CompletableFuture<>();
+
     private final String workerName;
+    private final ClusterIdentity clusterIdentity;
+    private final Set<FenceRule> rules;
+    private volatile boolean incomplete;
     private final ReplicaStorage storage;
     private final MonotonicClock clock;
     private final TopicLog recentLog = new TopicLog(0, RETAINED_LOG_BYTES);
@@ -47,12 +60,13 @@ final class MetadataReplica implements TopicSource {
     private volatile boolean storageFailed;
     private long storageFailureNanos;
 
-    MetadataReplica(
-            String workerName, ReplicaStorage storage, MonotonicClock clock, Consumer<List<FileDeletion>> deletionSink)
+    MetadataReplica(RpcTransport transport, ReplicaRuntime runtime, Consumer<List<FileDeletion>> deletionSink)
             throws IOException {
-        this.workerName = workerName;
-        this.storage = storage;
-        this.clock = clock;
+        this.workerName = transport.getLocalIdentity().name();
+        this.clusterIdentity = transport.getClusterIdentity();
+        this.storage = runtime.storage();
+        this.rules = runtime.rules();
+        this.clock = transport.getScheduler();
         this.deletionSink = deletionSink;
         state = storage.loadState(version -> {
             appendToRecentLog(version);
@@ -62,6 +76,30 @@ final class MetadataReplica implements TopicSource {
             recentLog.resetTo(state.getVersion());
         }
         durablePosition = state.getPosition();
+        clusterIdentity.setId(state.getLineage().getClusterId());
+        if (state.getVersion() == 0) {
+            storage.writeMarker(ReplicaStorage.Marker.INCOMPLETE, "");
+        }
+        incomplete = storage.readMarker(ReplicaStorage.Marker.INCOMPLETE).isPresent();
+        storage.readMarker(ReplicaStorage.Marker.FORKED).ifPresent(haltReason::complete);
+    }
+
+    /** Whether the disk was empty at some start, and the replica has not caught up since. */
+    boolean isIncomplete() {
+        return incomplete;
+    }
+
+    /** Call on the apply executor once the replica has caught up. */
+    void markComplete() {
+        if (incomplete && !storageFailed) {
+            try {
+                storage.syncLog();
+                storage.deleteMarker(ReplicaStorage.Marker.INCOMPLETE);
+                incomplete = false;
+            } catch (IOException e) {
+                recordStorageFailure(e);
+            }
+        }
     }
 
     MetadataState getState() {
@@ -87,6 +125,9 @@ final class MetadataReplica implements TopicSource {
 
     /** Publishes the deltas before it writes them: they are already durable in the catalog. */
     void applyDeltas(List<ByteString> deltas, Map<BlobId, Blob> externalBlobs) {
+        if (haltReason.isDone()) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, haltReason.join());
+        }
         List<MetadataEditor.Result> versions = new ArrayList<>();
         MetadataState newState = state;
         boolean isWitness = false;
@@ -105,19 +146,39 @@ final class MetadataReplica implements TopicSource {
                 .toList());
     }
 
-    /** Jumps to newState, unless deltas have overtaken it. */
-    void replaceState(MetadataState newState) {
+    /** Jumps to newState if it is a successor of the current state, and returns whether it has. */
+    boolean advanceTo(MetadataState newState) {
         MetadataState oldState = state;
-        if (LogPositions.isBehind(oldState, newState.getPosition())) {
-            LOG.info(
-                    "Replacing metadata version {} with a copy of version {}",
-                    oldState.getVersion(),
-                    newState.getVersion());
-            recentLog.resetTo(newState.getVersion());
-            publishState(newState);
-            storeWholeState();
-            deletionSink.accept(SkippedDeletions.findDeletions(oldState, newState, workerName));
+        boolean isSuccessor = rules.contains(FenceRule.WORKER_KEEPS_FORKED_HISTORY)
+                ? newState.getVersion() > oldState.getVersion() && Histories.containsState(newState, oldState)
+                : Histories.ORDER.compare(newState.getPosition(), oldState.getPosition()) > 0;
+        if (!isSuccessor || haltReason.isDone()) {
+            return false;
         }
+        replaceState(newState);
+        deletionSink.accept(SkippedDeletions.findDeletions(oldState, newState, workerName));
+        return true;
+    }
+
+    /** Moves to the catalog's contradicting history if no commit is lost by that, and otherwise halts permanently. */
+    void leaveFork(MetadataState catalogState) {
+        if (haltReason.isDone()) {
+            return;
+        }
+        if (Histories.containsCommits(catalogState, state) || !rules.contains(FenceRule.WORKER_KEEPS_FORKED_HISTORY)) {
+            replaceState(catalogState);
+            return;
+        }
+        String reason = ("the metadata has forked: version %d of this worker has commits that the catalog's history, now at"
+                + " version %d, lacks. The worker keeps its metadata and data files, and serves nothing until an operator"
+                + " chooses a history (see Forks in docs/recovery.md)").formatted(state.getVersion(), catalogState.getVersion());
+        try {
+            storage.syncLog();
+            storage.writeMarker(ReplicaStorage.Marker.FORKED, reason);
+        } catch (IOException e) {
+            recordStorageFailure(e);
+        }
+        haltReason.complete(reason);
     }
 
     /** Makes the state durable again after a disk error, at most once in STORAGE_RETRY_NANOS. */
@@ -140,6 +201,13 @@ final class MetadataReplica implements TopicSource {
     @Override
     public TopicSnapshot getSnapshot() {
         return new TopicSnapshot(state.getVersion(), ByteString.EMPTY);
+    }
+
+    private void replaceState(MetadataState newState) {
+        LOG.info("Replacing metadata version {} with a copy of version {}", state.getVersion(), newState.getVersion());
+        recentLog.resetTo(newState.getVersion());
+        publishState(newState);
+        storeWholeState();
     }
 
     private void appendToRecentLog(MetadataEditor.Result version) {
@@ -187,6 +255,7 @@ final class MetadataReplica implements TopicSource {
     }
 
     private void publishState(MetadataState newState) {
+        clusterIdentity.setId(newState.getLineage().getClusterId());
         state = newState;
         snapshotListeners.forEach(listener -> listener.accept(newState));
     }

@@ -1,5 +1,8 @@
 package io.nyala.metadata.worker;
 
+import org.jspecify.annotations.Nullable;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.Histories;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -11,7 +14,6 @@ import io.nyala.metadata.proto.BlobResponse;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.protocol.BlobClient;
 import io.nyala.metadata.protocol.BlobServer;
-import io.nyala.metadata.protocol.LogPositions;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.Delta;
 import io.nyala.rpc.InboundMessage;
@@ -48,7 +50,7 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     private final Supplier<List<NodeAddress>> blobSources;
     private final BlobServer blobServer;
     private final TopicSubscriber subscriber;
-    private CompletableFuture<Void> runningCopy = CompletableFuture.completedFuture(null);
+    private CompletableFuture<MetadataState> runningCopy = CompletableFuture.completedFuture(MetadataState.INITIAL);
 
     /**
      * @param publishers the serving catalog replica, if any
@@ -78,8 +80,13 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
         subscriber.resubscribe();
     }
 
-    /** Completes once the replica has reached position, which the node at source has applied. */
-    CompletableFuture<Void> catchUp(NodeAddress source, LogPosition position) {
+    /**
+     * Completes once the replica contains position, which the node at source has applied.
+     *
+     * @param positionBeforeRead if position is a linearizable read of the catalog, the replica's position before that
+     *     read; otherwise null. Only such a read proves that a contradicting replica is the one that has forked.
+     */
+    CompletableFuture<Void> catchUp(NodeAddress source, LogPosition position, @Nullable LogPosition positionBeforeRead) {
         // Deltas that have already arrived are ahead of this task on the apply executor.
         return CompletableFuture.supplyAsync(() -> isBehind(position), runtime.applyExecutor())
                 .thenCompose(behind -> behind
@@ -94,7 +101,9 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                             error != null && NyalaException.from(error).getSqlState() == SqlState.CONNECTION_FAILURE;
                     return unreachable
                             ? CompletableFuture.failedFuture(error)
-                            : copyState(source).thenRun(() -> checkReached(position));
+                            : copyState(source)
+        .thenAcceptAsync(copy -> resolveFork(copy, position, positionBeforeRead), runtime.applyExecutor())
+        .thenRun(() -> checkReached(position));
                 });
     }
 
@@ -142,7 +151,18 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     }
 
     private boolean isBehind(LogPosition position) {
-        return LogPositions.isBehind(replica.getState(), position);
+        return !Histories.containsPosition(replica.getState(), position);
+    }
+
+    /** A replica that has entered another epoch since the read may be following a later leader. */
+    private void resolveFork(MetadataState copy, LogPosition position, @Nullable LogPosition positionBeforeRead) {
+        if (positionBeforeRead != null
+                && positionBeforeRead.getEpochId() == replica.getState().getLineage().getEpochId()
+                && isBehind(position)
+                && Histories.containsPosition(copy, position)) {
+            replica.leaveFork(copy);
+            subscriber.resubscribe();
+        }
     }
 
     private void checkReached(LogPosition position) {
@@ -153,12 +173,16 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
         }
     }
 
-    private synchronized CompletableFuture<Void> copyState(NodeAddress source) {
+    private synchronized CompletableFuture<MetadataState> copyState(NodeAddress source) {
         if (runningCopy.isDone()) {
             runningCopy = new BlobClient(transport, source, runtime.backgroundExecutor())
                     .fetchState(replica.getState(), this::storeBlobs)
-                    .thenAcceptAsync(replica::replaceState, runtime.applyExecutor())
-                    .thenRun(subscriber::resubscribe);
+                    .thenApplyAsync(copy -> {
+    if (replica.advanceTo(copy)) {
+        subscriber.resubscribe();
+    }
+    return copy;
+}, runtime.applyExecutor());
         }
         return runningCopy;
     }

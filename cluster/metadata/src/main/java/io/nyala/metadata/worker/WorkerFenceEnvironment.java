@@ -5,18 +5,21 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.FenceEnvironment;
+import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Connects the visibility fence to the network, and answers the polls of other workers on the event loop. */
@@ -28,7 +31,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     private final MetadataReplica replica;
     private final ReplicaSynchronizer synchronizer;
     private final CatalogLink link;
-    private volatile boolean caughtUp;
+    private final WitnessStatus status;
+    private final Map<String, RecoveryState> replicaStates = new LinkedHashMap<>();
     private int nextPeerIndex;
 
     WorkerFenceEnvironment(
@@ -36,22 +40,26 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
             MembershipService membership,
             MetadataReplica replica,
             ReplicaSynchronizer synchronizer,
-            CatalogLink link) {
+            CatalogLink link,
+            WitnessStatus status) {
         this.transport = transport;
         this.membership = membership;
         this.replica = replica;
         this.synchronizer = synchronizer;
         this.link = link;
+        this.status = status;
+        for (NodeAddress address : link.listAddresses()) {
+            replicaStates.put(address.toString(), RecoveryState.SILENT);
+        }
         nextPeerIndex = transport.getLocalIdentity().name().hashCode();
     }
 
     void start() {
-        transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(createReply()));
-    }
-
-    /** Whether this process has caught up with a linearizable read of the catalog, which an old disk cannot fake. */
-    boolean isCaughtUp() {
-        return caughtUp;
+        transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(status.createReply()));
+        transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
+            status.recordRecoveryAnswer();
+            message.respond(status.createReply());
+        });
     }
 
     @Override
@@ -60,9 +68,14 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     }
 
     @Override
-    public CompletableFuture<WitnessReply> pollWitness(String witnessName) {
+    public Map<String, RecoveryState> getReplicaStates() {
+        return replicaStates;
+    }
+
+    @Override
+    public CompletableFuture<WitnessReply> pollWitness(String witnessName, boolean recovering) {
         if (witnessName.equals(transport.getLocalIdentity().name())) {
-            return CompletableFuture.completedFuture(createReply());
+            return CompletableFuture.completedFuture(status.createReply());
         }
         WorkerInfo witness = membership.getView().findWorker(witnessName);
         if (witness == null) {
@@ -71,7 +84,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         // The view may name a former incarnation during an outage of the health service; any incarnation may answer.
         Connection connection = transport.getConnection(witness.address(), Lane.CONTROL);
         return connection.request(
-                MetadataMessages.POLL_WITNESS,
+                recovering ? MetadataMessages.POLL_FOR_RECOVERY : MetadataMessages.POLL_WITNESS,
                 Unpooled.EMPTY_BUFFER,
                 payload -> {
                     if (!connection.getPeer().name().equals(witnessName)) {
@@ -87,14 +100,15 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         WorkerInfo witness = membership.getView().findWorker(witnessName);
         return witness == null
                 ? CompletableFuture.failedFuture(createUnknownWorkerError(witnessName))
-                : synchronizer.catchUp(witness.address(), position);
+                : synchronizer.catchUp(witness.address(), position, null);
     }
 
     @Override
     public CompletableFuture<Void> catchUpFromCatalog() {
+        LogPosition positionBeforeRead = getState().getPosition();
         return link.readPosition()
-                .thenCompose(read -> synchronizer.catchUp(read.getKey(), read.getValue()))
-                .thenRun(() -> caughtUp = true);
+                .thenCompose(read -> synchronizer.catchUp(read.getKey(), read.getValue(), positionBeforeRead))
+                .thenRun(status::markCaughtUp);
     }
 
     @Override
@@ -103,28 +117,13 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         if (!workers.isEmpty()) {
             String name =
                     workers.get(Math.floorMod(nextPeerIndex++, workers.size())).name();
-            pollWitness(name).thenCompose(reply -> catchUpFromWitness(name, reply.getPosition()));
+            pollWitness(name, false).thenCompose(reply -> catchUpFromWitness(name, reply.getPosition()));
         }
     }
 
     @Override
-    public long countWorkers() {
-        return membership.getView().getWorkers().stream()
-                .filter(worker -> getState().getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
-                .count();
-    }
-
-    @Override
-    public boolean mayReachCatalog() {
-        return link.mayReachLeader();
-    }
-
-    /** Reads caughtUp first, so that the flag never vouches for an older position. */
-    private WitnessReply createReply() {
-        return WitnessReply.newBuilder()
-                .setCaughtUp(caughtUp)
-                .setPosition(replica.getState().getPosition())
-                .build();
+    public String describeCatalogOutage() {
+        return link.describeOutage();
     }
 
     private static NyalaException createUnknownWorkerError(String workerName) {

@@ -1,5 +1,9 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.metadata.FeatureLevel;
+import io.nyala.metadata.proto.RecoveryStatus;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -51,6 +55,7 @@ import org.jspecify.annotations.Nullable;
 /** The entry class of this module on a worker: the replica, the visibility fence and the commit client. */
 public final class WorkerMetadataService implements MetadataService, AutoCloseable {
 
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerMetadataService.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration LOCAL_APPLY_TIMEOUT = Duration.ofSeconds(1);
     private static final int BACKGROUND_THREAD_COUNT = 3;
@@ -63,6 +68,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private final long startIncarnation;
     private final DeletionQueue deletions = new DeletionQueue();
     private final MetadataReplica replica;
+    private final WitnessStatus status;
     private final CatalogLink link;
     private final ReplicaSynchronizer synchronizer;
     private final WorkerFenceEnvironment environment;
@@ -73,6 +79,8 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private final List<Registration> registrations = new ArrayList<>();
     private CatalogLink.@Nullable Leader synchronizedLeader;
     private CompletableFuture<?> runningSynchronization = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> runningVerification = CompletableFuture.completedFuture(null);
+    private String loggedWaitReason = "";
     private CompletableFuture<?> runningAbort = CompletableFuture.completedFuture(null);
 
     private WorkerMetadataService(
@@ -85,15 +93,12 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         this.membership = membership;
         this.runtime = runtime;
         startIncarnation = transport.getLocalIdentity().incarnation();
-        replica = new MetadataReplica(
-                transport.getLocalIdentity().name(),
-                runtime.storage(),
-                transport.getScheduler(),
-                deletions::addDeletions);
-        link = new CatalogLink(transport, catalogAddresses, this::createReport);
+        replica = new MetadataReplica(transport, runtime, deletions::addDeletions);
+        status = new WitnessStatus(replica, transport.getScheduler(), runtime.applyExecutor());
+        link = new CatalogLink(transport, catalogAddresses, this::createReport, status::recordRecoveryAnswer);
         synchronizer =
                 new ReplicaSynchronizer(transport, replica, runtime, this::listPublishers, this::listBlobSources);
-        environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link);
+        environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link, status);
         fence = new VisibilityFence(environment, transport.getScheduler(), runtime.rules());
     }
 
@@ -129,7 +134,9 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     @Override
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
-        return fence.getFencedSnapshot(minVersion, allowStale);
+        return replica.haltReason.isDone()
+                ? CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, replica.haltReason.join()))
+                : fence.getFencedSnapshot(minVersion, allowStale);
     }
 
     @Override
@@ -213,9 +220,28 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return link.findLeader() != null;
     }
 
-    /** Whether this process has caught up with the catalog at least once. */
+    /** Whether this process has caught up at least once, with the catalog or by the RecoveryRule. */
     public boolean isCaughtUp() {
-        return environment.isCaughtUp();
+        return status.isCaughtUp();
+    }
+
+    /** Completes with the reason if this worker's disk is of a fork or of another cluster. It is then disconnected. */
+    public CompletableFuture<String> getHaltReason() {
+        return replica.haltReason;
+    }
+
+    /** Returns the nodes for which reads or writes wait, and why. The reason is empty while the catalog serves. */
+    public RecoveryStatus getRecoveryStatus() {
+        List<String> awaitedNames = fence.getAwaitedNames();
+        if (isCatalogReachable()) {
+            return RecoveryStatus.getDefaultInstance();
+        } else if (!link.getRecoveryStatus().getReason().isEmpty() || awaitedNames.isEmpty()) {
+            return link.getRecoveryStatus();
+        }
+        return RecoveryStatus.newBuilder()
+                .addAllAwaitedNames(awaitedNames)
+                .setReason(fence.describeWait(awaitedNames))
+                .build();
     }
 
     /** Returns the metadata bytes received by all routes, without fence polls. */
@@ -243,17 +269,42 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         }));
         registrations.add(scheduler.scheduleRepeating(MAINTENANCE_INTERVAL, () -> {
             synchronizeWithLeader();
+            verifyState();
             sendAborts();
             if (replica.hasStorageFailed()) {
                 runtime.applyExecutor().execute(replica::retryStorage);
             }
         }));
+        replica.haltReason.thenAccept(transport::disconnect);
         environment.start();
         synchronizer.start();
         link.start();
     }
 
-    /** Catches up with each new leader once, which also moves a replica off a fork that the leader has abandoned. */
+    /** Passes the fence after a pause, and while no leader serves, after a restart or a failed read. */
+    private void verifyState() {
+        boolean isUnverified = !isCatalogReachable() && (!isCaughtUp() || !fence.getAwaitedNames().isEmpty());
+        if (!(status.wasPaused() || isUnverified) || !runningVerification.isDone() || replica.haltReason.isDone()) {
+            return;
+        }
+        long pauseCount = status.countPauses();
+        runningVerification = fence.verifyState(!isCaughtUp()).whenComplete((_, error) -> {
+            if (error == null) {
+                status.markCaughtUp();
+                status.markPausesVerified(pauseCount);
+            } else if (!isCaughtUp()) {
+                link.findClusterMismatch().ifPresent(mismatch -> replica.haltReason.complete(
+    "the catalog refuses this worker: " + mismatch + ". Start the worker with its own or an empty data directory"));
+            }
+            String reason = getRecoveryStatus().getReason();
+            if (!reason.isEmpty() && !reason.equals(loggedWaitReason)) {
+                LOG.warn("Waiting: {}", reason);
+            }
+            loggedWaitReason = reason;
+        });
+    }
+
+    /** Catches up with each new leader once, which also reveals a fork. */
     private void synchronizeWithLeader() {
         CatalogLink.Leader leader = link.findLeader();
         if (leader != null && leader != synchronizedLeader && runningSynchronization.isDone()) {
@@ -300,10 +351,9 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     private WorkerReport.Builder createReport() {
-        boolean caughtUp = environment.isCaughtUp();
+        WorkerReport.Builder report = status.createReport();
         MetadataState state = replica.getState();
-        return WorkerReport.newBuilder()
-                .setCaughtUp(caughtUp)
+        return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .setStorageFailed(replica.hasStorageFailed())
                 .setStartIncarnation(startIncarnation)
                 .setApplied(state.getPosition())

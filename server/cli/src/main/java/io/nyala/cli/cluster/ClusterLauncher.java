@@ -72,7 +72,7 @@ public final class ClusterLauncher {
 
     /**
      * Starts the stopped ones of the named nodes. It returns when each worker serves; a catalog replica only has to run,
-     * because it may need replicas that are still stopped.
+     * because it may need replicas that are still stopped. A worker that has halted runs too, and its alert is printed.
      */
     public void startNodes(List<String> names) throws IOException, InterruptedException {
         ClusterSpec spec = directory.readSpec();
@@ -82,8 +82,12 @@ public final class ClusterLauncher {
                 nodes,
                 processes,
                 health -> isServing(health)
+                        || isHalted(health)
                         || (health.path("role").asString().equals(NodeRole.CATALOG.getLabel())
                                 && health.has("available_workers")));
+        for (NodeSpec node : nodes) {
+            findHealth(node).filter(ClusterLauncher::isHalted).ifPresent(health -> System.err.println("warning: node " + node.name() + " " + describeHalt(health)));
+        }
     }
 
     /** Returns when all nodes serve and see each other. Fails at once if one of processes exits. */
@@ -192,8 +196,11 @@ public final class ClusterLauncher {
                                         "exited with status " + entry.getValue().exitValue());
                     }
                 }
-                return isRemoved(processes.get(node))
-                        || findHealth(node).filter(readiness).isPresent();
+                Optional<JsonNode> health = findHealth(node);
+                if (health.filter(readiness.negate()).filter(ClusterLauncher::isHalted).isPresent()) {
+                    throw new NodeProcess(directory, node).createStartError(describeHalt(health.get()));
+                }
+                return isRemoved(processes.get(node)) || health.filter(readiness).isPresent();
             });
             if (!ready) {
                 throw new NodeProcess(directory, node)
@@ -216,6 +223,14 @@ public final class ClusterLauncher {
     /** A worker that was removed for good exits as soon as it learns that, and the cluster starts without it. */
     private static boolean isRemoved(@Nullable Process process) {
         return process != null && !process.isAlive() && process.exitValue() == DaemonMain.REMOVED_EXIT_STATUS;
+    }
+
+    private static boolean isHalted(JsonNode health) {
+        return health.path("status").asString().equals("halted");
+    }
+
+    private static String describeHalt(JsonNode health) {
+        return "has halted: " + health.path("alerts").path(0).asString();
     }
 
     private static boolean isServing(JsonNode health) {

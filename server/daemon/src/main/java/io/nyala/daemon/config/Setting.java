@@ -133,13 +133,6 @@ public record Setting<T>(
             "24h",
             EnumSet.of(CATALOG),
             "How long a write may stay uncommitted before it is aborted and its files are deleted.");
-    public static final Setting<Boolean> FORCE_RECOVERY = define(
-            "force-recovery",
-            "BOOLEAN",
-            ValueParsers::parseBoolean,
-            "false",
-            EnumSet.of(CATALOG),
-            "Serves without hearing from a quorum of the witnesses. With an outdated disk this loses acknowledged commits, so use it only if the witnesses are gone for good.");
     public static final Setting<String> TLS = define(
             "tls",
             "MODE",

@@ -1,0 +1,133 @@
+package io.nyala.catalog.service;
+
+import java.util.function.UnaryOperator;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.fence.RecoveryRule;
+import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.proto.RecoveryStatus;
+import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.WitnessSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the state from which a new leader serves: one that has every commit of the leader's own, and for which the
+ * nodes that it contains satisfy the RecoveryRule. No I/O.
+ *
+ * @param knownStates the leader's own state, and then those that it has fetched from workers
+ * @param reports the workers' reports since the leader's announcement, without the abandoned workers
+ * @param abandonedNames the nodes that an operator has given up, which count as empty disks
+ */
+record HistoryChoice(
+        List<MetadataState> knownStates,
+        Map<String, RecoveryState> replicaStates,
+        Map<String, WorkerReport> reports,
+        Set<String> abandonedNames,
+        Set<FenceRule> rules) {
+    /** Returns the state to serve from, or empty if the leader must wait. */
+    Optional<MetadataState> chooseState() {
+        List<MetadataState> verifiedStates = listCandidates()
+                .filter(state -> findAwaitedNodes(state).isEmpty() || !rules.contains(FenceRule.LEADER_WAITS_FOR_EVIDENCE))
+                .toList();
+        return verifiedStates.stream()
+                .filter(state -> verifiedStates.stream().allMatch(other -> keepsCommits(state, other)))
+                .findFirst();
+    }
+
+    /** Whether the evidence for chosen rests on empty disks or abandoned nodes, whose commits may be gone. */
+    boolean mayLackCommits(MetadataState chosen) {
+        boolean isNewCluster = chosen.getVersion() == 1;
+        return !isNewCluster
+                && (!abandonedNames.isEmpty() || !findAwaitedNodes(chosen, RecoveryState.SILENT).isEmpty());
+    }
+
+    /** Explains why chooseState is empty. */
+    RecoveryStatus describeWait() {
+        MetadataState best = listCandidates()
+                .min(Comparator.comparingInt(state -> findForkedWorkers(state).size()))
+                .orElse(null);
+        if (best == null) {
+            return RecoveryStatus.newBuilder()
+                    .setReason("no node that has answered has any metadata: start a worker that has, restore a backup, or"
+                            + " start a new cluster with the setting bootstrap")
+                    .build();
+        }
+        List<String> forkedNames = findForkedWorkers(best);
+        return RecoveryMessages.createStatus(
+                findAwaitedNodes(best).stream().filter(name -> !forkedNames.contains(name)).toList(), forkedNames);
+    }
+
+    /** Returns the most advanced state first. */
+    private Stream<MetadataState> listCandidates() {
+        return knownStates.stream()
+                .filter(state -> state.getVersion() > 0 && keepsCommits(state, knownStates.getFirst()))
+                .sorted(Comparator.comparing(MetadataState::getPosition, Histories.ORDER.reversed()));
+    }
+
+    private boolean keepsCommits(MetadataState state, MetadataState other) {
+        return Histories.containsCommits(state, other) || !rules.contains(FenceRule.LEADER_KEEPS_FORKED_HISTORY);
+    }
+
+    private List<String> findAwaitedNodes(MetadataState candidate) {
+        return findAwaitedNodes(candidate, RecoveryState.EMPTY);
+    }
+
+    /** @param emptyState what an empty disk counts as */
+    private List<String> findAwaitedNodes(MetadataState candidate, RecoveryState emptyState) {
+        List<MetadataState> coveredStates = listCoveredStates(candidate);
+        UnaryOperator<RecoveryState> countState = state -> state == RecoveryState.EMPTY ? emptyState : state;
+        Map<String, RecoveryState> countedReplicas = new LinkedHashMap<>(replicaStates);
+        countedReplicas.replaceAll((name, state) -> countState.apply(abandonedNames.contains(name)
+                ? RecoveryState.EMPTY
+                : coveredStates.contains(knownStates.getFirst()) ? state : RecoveryState.SILENT));
+        return coveredStates.stream()
+                .filter(state -> state == candidate || !Histories.containsState(candidate, state))
+                .flatMap(state -> RecoveryRule.findAwaitedNodes(
+                        countedReplicas, state.getWitnesses(), name -> countState.apply(getWitnessState(name, coveredStates)))
+                        .stream())
+                .distinct()
+                .toList();
+    }
+
+    private RecoveryState getWitnessState(String name, List<MetadataState> coveredStates) {
+        WorkerReport report = reports.get(name);
+        if (report == null || !isContained(report, coveredStates)) {
+            return abandonedNames.contains(name) ? RecoveryState.EMPTY : RecoveryState.SILENT;
+        }
+        return RecoveryState.fromAnswer(report.getCaughtUp(), report.getEmptyDisk());
+    }
+
+    /**
+     * Returns the states of which nothing is lost if candidate is served: its predecessors, and branches that differ
+     * only in bookkeeping other than a confirmed change of the witnesses.
+     */
+    private List<MetadataState> listCoveredStates(MetadataState candidate) {
+        WitnessSet witnesses = candidate.getWitnesses();
+        return knownStates.stream()
+                .filter(state -> Histories.containsState(candidate, state)
+                        || (keepsCommits(candidate, state)
+                                && (state.getWitnessNames().equals(witnesses.names())
+                                        || state.getWitnesses().previousNames().equals(witnesses.names())
+                                        || state.getWitnesses().sinceVersion() < witnesses.sinceVersion())))
+                .toList();
+    }
+
+    private List<String> findForkedWorkers(MetadataState candidate) {
+        List<MetadataState> coveredStates = listCoveredStates(candidate);
+        return reports.entrySet().stream()
+                .filter(report -> isContained(report.getValue(), knownStates) && !isContained(report.getValue(), coveredStates))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    static boolean isContained(WorkerReport report, List<MetadataState> states) {
+        return states.stream().anyMatch(state -> Histories.containsPosition(state, report.getApplied()));
+    }
+}

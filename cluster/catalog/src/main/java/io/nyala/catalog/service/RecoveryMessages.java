@@ -1,0 +1,33 @@
+package io.nyala.catalog.service;
+
+import io.nyala.metadata.proto.RecoveryStatus;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** The explanations of a waiting catalog replica, for errors, logs and /health. */
+final class RecoveryMessages {
+    private RecoveryMessages() {}
+
+    static RecoveryStatus createStatus(List<String> awaitedNames, List<String> forkedNames) {
+        StringJoiner reason = new StringJoiner(", and ", "", " (see \"nyala recover\")").setEmptyValue("");
+        if (!awaitedNames.isEmpty()) {
+            reason.add("it waits for %s, which may hold commits that no running node has"
+                    .formatted(String.join(", ", awaitedNames)));
+        }
+        if (!forkedNames.isEmpty()) {
+            reason.add("the metadata of %s contradicts that of the other nodes".formatted(String.join(", ", forkedNames)));
+        }
+        return RecoveryStatus.newBuilder()
+                .addAllAwaitedNames(awaitedNames)
+                .addAllForkedNames(forkedNames)
+                .setReason(reason.toString())
+                .build();
+    }
+
+    static RecoveryStatus createMinorityStatus(List<String> silentReplicaNames) {
+        return RecoveryStatus.newBuilder()
+                .addAllAwaitedNames(silentReplicaNames)
+                .setReason("it needs a majority of its replicas, and waits for " + String.join(", ", silentReplicaNames))
+                .build();
+    }
+}

@@ -1,0 +1,46 @@
+package io.nyala.metadata.state;
+
+import io.nyala.metadata.proto.LogPosition;
+import java.util.Comparator;
+import java.util.OptionalLong;
+
+/** Compares metadata histories. Only containment proves anything; a higher position may be of another history. */
+public final class Histories {
+    /** The order within one history. */
+    public static final Comparator<LogPosition> ORDER =
+            Comparator.comparingLong(LogPosition::getEpoch).thenComparingLong(LogPosition::getVersion);
+
+    private Histories() {}
+
+    /** Whether state is at position or has passed through it. */
+    public static boolean containsPosition(MetadataState state, LogPosition position) {
+        return position.getVersion() == state.version
+                ? position.getChainHash() == state.chainHash
+                : position.getVersion() < state.version
+                        && state.lineage.containsVersion(position.getEpochId(), position.getVersion());
+    }
+
+    /** Whether state is other or a successor of it. The commits decide for versions that precede the epoch ids. */
+    public static boolean containsState(MetadataState state, MetadataState other) {
+        return containsPosition(state, other.getPosition()) && containsCommits(state, other);
+    }
+
+    /**
+     * Whether state has every commit of other. other may still have later bookkeeping of its own, such as the start of
+     * an epoch in which nothing was committed.
+     */
+    public static boolean containsCommits(MetadataState state, MetadataState other) {
+        long clusterId = other.lineage.getClusterId();
+        if (clusterId != 0 && clusterId != state.lineage.getClusterId()) {
+            return false;
+        }
+        OptionalLong lastCommitId = other.commitIds.findLastKey();
+        if (lastCommitId.isEmpty()) {
+            return true;
+        }
+        long previousVersion = other.findCommitVersion(lastCommitId.getAsLong(), 0).orElseThrow() - 1;
+        return state.remembersCommitsAfter(previousVersion)
+                ? state.findCommitVersion(lastCommitId.getAsLong(), previousVersion).isPresent()
+                : containsPosition(state, other.getPosition());
+    }
+}

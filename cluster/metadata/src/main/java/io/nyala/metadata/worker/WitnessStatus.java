@@ -1,0 +1,83 @@
+package io.nyala.metadata.worker;
+
+import io.nyala.metadata.proto.WitnessReply;
+import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.rpc.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/** What this worker's position proves to others. Confined to the scheduler, except for markCaughtUp and isCaughtUp. */
+final class WitnessStatus {
+    /** Below the silence after which the catalog stops waiting for a removed witness, even with one late tick. */
+    private static final long PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private final MetadataReplica replica;
+    private final Scheduler scheduler;
+    private final Executor applyExecutor;
+    private volatile boolean caughtUp;
+    private long recoveryAnswerCount;
+    private long lastTickNanos;
+    private long pauseCount;
+    private long verifiedPauseCount;
+
+    WitnessStatus(MetadataReplica replica, Scheduler scheduler, Executor applyExecutor) {
+        this.replica = replica;
+        this.scheduler = scheduler;
+        this.applyExecutor = applyExecutor;
+        lastTickNanos = scheduler.getNanos();
+    }
+
+    /** Whether this process has obtained every commit that an earlier process of this worker may have acknowledged. */
+    boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    void markCaughtUp() {
+        if (!caughtUp) {
+            caughtUp = true;
+            applyExecutor.execute(replica::markComplete);
+        }
+    }
+
+    /** Call before this worker's position is given to a node that recovers from it. */
+    void recordRecoveryAnswer() {
+        recoveryAnswerCount++;
+    }
+
+    /** Returns the number of long pauses of this process so far. Call at least once a second. */
+    long countPauses() {
+        long nowNanos = scheduler.getNanos();
+        if (nowNanos - lastTickNanos > PAUSE_NANOS) {
+            pauseCount++;
+        }
+        lastTickNanos = nowNanos;
+        return pauseCount;
+    }
+
+    /** Whether no fence round that began after the last pause has succeeded. */
+    boolean wasPaused() {
+        return countPauses() > verifiedPauseCount;
+    }
+
+    /** @param countAtStart countPauses at the start of a fence round that has succeeded */
+    void markPausesVerified(long countAtStart) {
+        verifiedPauseCount = countAtStart;
+    }
+
+    /** Reads the flags first, so that they never vouch for an older position. */
+    WitnessReply createReply() {
+        return WitnessReply.newBuilder()
+                .setEmptyDisk(replica.isIncomplete())
+                .setCaughtUp(caughtUp)
+                .setPaused(wasPaused())
+                .setPosition(replica.getState().getPosition())
+                .build();
+    }
+
+    WorkerReport.Builder createReport() {
+        return WorkerReport.newBuilder()
+                .setEmptyDisk(replica.isIncomplete())
+                .setCaughtUp(caughtUp)
+                .setRecoveryAnswerCount(recoveryAnswerCount);
+    }
+}

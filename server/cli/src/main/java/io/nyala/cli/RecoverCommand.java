@@ -1,0 +1,112 @@
+package io.nyala.cli;
+
+import io.nyala.catalog.CatalogRecovery;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.daemon.config.NetworkConfig;
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.Settings;
+import io.nyala.metadata.proto.RecoveryResponse;
+import io.nyala.rpc.NettyTransport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The only way to make the catalog serve without the evidence of the recovery rule. */
+@Command(
+        name = "recover",
+        description = "Shows the nodes that a restarted catalog waits for. With --without, goes on without them, which may lose commits.")
+final class RecoverCommand implements Callable<Integer> {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "FILE",
+            description = "The configuration file of a worker or catalog replica on this machine. In a local cluster: DIRECTORY/run/worker-1.conf.")
+    private Path configFile = Path.of("");
+
+    @Option(
+            names = "--without",
+            split = ",",
+            paramLabel = "NODE",
+            description = "The awaited nodes to give up: workers by name, and catalog replicas by address.")
+    private List<String> abandonedNames = new ArrayList<>();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(Setting.NAME.key(), "recover"));
+        try (NettyTransport transport =
+                NettyTransport.start(NetworkConfig.createFrom(settings).transport().withPort(0))) {
+            CatalogRecovery recovery = new CatalogRecovery(transport, settings.getValue(Setting.CATALOG_ADDRESSES));
+            RecoveryResponse response = waitForResponse(recovery, List.of(), STATUS_TIMEOUT, answer -> !answer.getStatus().getReason().isEmpty());
+            if (!response.getServing() && !abandonedNames.isEmpty()) {
+                checkNames(listBlockingNames(response));
+                System.out.println(describeLoss(abandonedNames, response.getVersion()));
+                response = waitForResponse(
+                        recovery, abandonedNames, RECOVERY_TIMEOUT, answer -> !abandonedNames.containsAll(listBlockingNames(answer)) && listBlockingNames(answer).stream().noneMatch(abandonedNames::contains));
+            }
+            if (response.getServing()) {
+                System.out.println("The catalog serves metadata version " + response.getVersion() + ".");
+                return 0;
+            }
+            printWait(response);
+            return 1;
+        }
+    }
+
+    /** Polls until the catalog serves, isFinal holds, or timeout has passed, and returns the last answer. */
+    private static RecoveryResponse waitForResponse(
+            CatalogRecovery recovery, List<String> names, Duration timeout, Predicate<RecoveryResponse> isFinal)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        RecoveryResponse response = recovery.sendRequest(names);
+        while (!response.getServing() && !isFinal.test(response) && System.nanoTime() - startNanos < timeout.toNanos()) {
+            Thread.sleep(POLL_INTERVAL);
+            response = recovery.sendRequest(names);
+        }
+        return response;
+    }
+
+    private void checkNames(List<String> blockingNames) {
+        if (abandonedNames.stream().noneMatch(blockingNames::contains)) {
+            throw new NyalaException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the catalog waits for none of " + abandonedNames + ", but for " + blockingNames);
+        }
+    }
+
+    private void printWait(RecoveryResponse response) {
+        String reason = response.getStatus().getReason();
+        System.out.println("The catalog does not serve: " + (reason.isEmpty() ? "it is still recovering" : reason) + ".");
+        List<String> names = Stream.concat(abandonedNames.stream(), listBlockingNames(response).stream()).distinct().toList();
+        if (!listBlockingNames(response).isEmpty()) {
+            System.out.println("Start them if you can. If their disks are lost, go on without them:");
+            System.out.println("  nyala recover --config " + configFile + " --without " + String.join(",", names));
+            System.out.println(describeLoss(names, response.getVersion()));
+        }
+    }
+
+    private static List<String> listBlockingNames(RecoveryResponse response) {
+        return Stream.concat(
+                        response.getStatus().getAwaitedNamesList().stream(),
+                        response.getStatus().getForkedNamesList().stream())
+                .toList();
+    }
+
+    private static String describeLoss(List<String> names, long version) {
+        return ("Without %s, every acknowledged commit that only they hold is lost. The other nodes have metadata version %d."
+                        + " A worker that returns with such commits keeps them and their data files, and halts.")
+                .formatted(String.join(", ", names), version);
+    }
+}
