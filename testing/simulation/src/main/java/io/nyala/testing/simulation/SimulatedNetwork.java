@@ -83,6 +83,16 @@ public final class SimulatedNetwork {
         return addPartition((sender, receiver) -> names.contains(sender) != names.contains(receiver));
     }
 
+    /** Runs delivery on receiver after a delay, unless a partition or another cluster id is in between. */
+    public void sendPacket(SimulatedTransport sender, SimulatedTransport receiver, Runnable delivery) {
+        String senderName = sender.getLocalIdentity().name();
+        String receiverName = receiver.getLocalIdentity().name();
+        if (partitions.stream().noneMatch(partition -> partition.test(senderName, receiverName))
+                && sender.getClusterIdentity().checkPeer(receiverName, receiver.getClusterIdentity().getId()) == null) {
+            simulator.schedule(simulator.chooseDuration(maxDelay).plusNanos(MIN_DELAY_NANOS), () -> receiver.runTask(delivery));
+        }
+    }
+
     @Nullable
     SimulatedTransport findRunningProcess(String name) {
         SimulatedTransport process = processes.get(name);

@@ -30,7 +30,7 @@ class ControlTrafficTest {
         List<String> otherNames = cluster.getWorkerNames().stream()
                 .filter(name -> !witnessNames.contains(name))
                 .toList();
-        List<String> leaderNames = List.of(cluster.catalog.getLeaderName());
+        List<String> leaderNames = List.of(cluster.catalog.findLeaderName().orElseThrow());
         List<String> healthNames = List.of(MembershipCluster.HEALTH);
         cluster.getWorkerNames()
                 .forEach(name -> cluster.membership

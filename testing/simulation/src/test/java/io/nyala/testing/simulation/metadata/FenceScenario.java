@@ -57,6 +57,7 @@ final class FenceScenario {
         }
         cluster.network.setConditions(Duration.ofMillis(2), 0);
         simulator.runFor(MAX_FAULT_DURATION.plusSeconds(16));
+        resetHaltedWorkers();
     }
 
     void runClientStep(boolean writes) {
@@ -101,9 +102,9 @@ final class FenceScenario {
         boolean blocksReports = !blocksUpdates || random.nextBoolean();
         endLater(
                 cluster.network.addPartition((sender, receiver) -> (blocksUpdates
-                                && SimulatedCatalog.NAMES.contains(sender)
+                                && cluster.catalog.names.contains(sender)
                                 && names.contains(receiver))
-                        || (blocksReports && SimulatedCatalog.NAMES.contains(receiver) && names.contains(sender)))
+                        || (blocksReports && cluster.catalog.names.contains(receiver) && names.contains(sender)))
                         ::close);
     }
 
@@ -180,10 +181,13 @@ final class FenceScenario {
 
     private void failOverCatalog() {
         if (!faultyNames.contains("catalog")) {
-            if (random.nextBoolean()) {
-                pauseProcess(cluster.catalog.getLeaderName());
-            }
-            cluster.catalog.electLeader();
+            cluster.catalog.findLeaderName().ifPresent(name -> {
+                if (random.nextBoolean()) {
+                    pauseProcess(name);
+                } else {
+                    endLater(cluster.network.isolateMachines(Set.of(name))::close);
+                }
+            });
         }
     }
 
@@ -191,15 +195,29 @@ final class FenceScenario {
         if (!faultyNames.add("catalog")) {
             return;
         }
-        cluster.catalog.killReplicas();
+        SimulatedCatalog catalog = cluster.catalog;
+        catalog.names.forEach(name -> cluster.network.getProcess(name).killProcess());
         if (diskRecovered.getAsBoolean() && random.nextBoolean()) {
-            cluster.catalog.revertDisks();
-            diskRecovered = cluster.catalog::isServing;
+            boolean isEmptied = random.nextInt(4) == 0;
+            int keptCount = Math.max(0, catalog.disks.get(catalog.names.getFirst()).entries.size() - random.nextInt(30));
+            catalog.disks.replaceAll((_, disk) -> isEmptied ? new CatalogDisk() : disk.copy());
+            catalog.disks.values().forEach(disk -> disk.entries.subList(Math.min(keptCount, disk.entries.size()), disk.entries.size()).clear());
+            diskRecovered = () -> catalog.findLeader().isPresent();
         }
         endLater(() -> {
             faultyNames.remove("catalog");
-            cluster.catalog.startReplicas();
+            catalog.names.forEach(catalog::startReplica);
         });
+    }
+
+    /** A worker has forked if it had a commit that only the lost end of the catalog's log had besides. */
+    private void resetHaltedWorkers() {
+        for (String name : cluster.getWorkerNames()) {
+            if (cluster.getService(name).getHaltReason().isDone()) {
+                cluster.replaceDisk(name, new SimulatedDisk());
+                cluster.startWorker(name);
+            }
+        }
     }
 
     private void endLater(Runnable repair) {

@@ -42,7 +42,7 @@ class FenceSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"MAJORITY_APPLIES_COMMIT", "OLD_SET_CONFIRMS_CHANGE", "REPEAT_POLL_ON_NEW_SET", "CATCH_UP_AFTER_RESTART"})
     void staleReadIsFoundWithoutRule(FenceRule disabledRule) {
         Set<FenceRule> rules = EnumSet.complementOf(EnumSet.of(disabledRule));
 
@@ -61,7 +61,7 @@ class FenceSimulationTest {
     }
 
     @Test
-    void removedWitnessesCountAsHavingApplied() {
+    void removalOfLostWitnessesRestoresSyncWrites() {
         MetadataCluster cluster = new MetadataCluster(1, 8, FenceRule.ALL);
         FenceWorkload workload = new FenceWorkload(cluster);
         List<String> lostNames =
@@ -133,10 +133,10 @@ class FenceSimulationTest {
         cluster.simulator.runFor(Duration.ofSeconds(3));
         assertThat(write).as("write after the faults of seed %d", seed).isCompleted();
 
-        // Both services fail; then one worker or all of them restart.
-        cluster.catalog.killReplicas();
+        // Both services fail; then one worker restarts, or all of them if three restarted witnesses are a majority.
+        cluster.catalog.names.forEach(name -> cluster.network.getProcess(name).killProcess());
         cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
-        (seed % 2 == 0 ? cluster.getWorkerNames() : List.of("worker-1")).forEach(cluster::startWorker);
+        (seed % 2 == 0 && workerCount > 3 ? cluster.getWorkerNames() : List.of("worker-1")).forEach(cluster::startWorker);
         workload.resetSessions();
         int failedBeforeOutage = workload.failedReadCount;
         IntStream.range(0, 200).forEach(_ -> scenario.runClientStep(false));

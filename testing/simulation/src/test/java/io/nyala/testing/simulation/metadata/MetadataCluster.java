@@ -30,13 +30,17 @@ final class MetadataCluster {
 
     /** Returns once every worker has caught up and the witness set is complete. */
     MetadataCluster(long seed, int workerCount, Set<FenceRule> rules) {
+        this(seed, 3, workerCount, rules);
+    }
+
+    MetadataCluster(long seed, int replicaCount, int workerCount, Set<FenceRule> rules) {
         this.rules = rules;
         simulator = new Simulator(seed);
         network = new SimulatedNetwork(simulator);
         membership = new MembershipCluster(network, workerCount, FailureDetectorConfig.DEFAULT, workerCount <= 50);
-        catalog = new SimulatedCatalog(network, rules);
+        catalog = new SimulatedCatalog(network, replicaCount, rules);
         membership.startHealthService();
-        catalog.startReplicas();
+        catalog.names.forEach(catalog::startReplica);
         getWorkerNames().forEach(this::startWorker);
         waitUntilSettled();
     }
@@ -53,6 +57,10 @@ final class MetadataCluster {
         return disks.computeIfAbsent(name, _ -> new SimulatedDisk());
     }
 
+    void replaceDisk(String name, SimulatedDisk disk) {
+        disks.put(name, disk);
+    }
+
     /** Starts or restarts the worker's process. */
     void startWorker(String name) {
         MembershipClient client = membership.startWorker(name);
@@ -61,7 +69,7 @@ final class MetadataCluster {
             services.put(
                     name,
                     WorkerMetadataService.start(
-                            SimulatedCatalog.ADDRESSES,
+                            catalog.addresses,
                             process,
                             client,
                             new ReplicaRuntime(getDisk(name), process, process, simulator.getRandom(), rules)));
@@ -73,7 +81,7 @@ final class MetadataCluster {
     void waitUntilSettled() {
         simulator.runUntil("all workers have caught up under one confirmed witness set", Duration.ofSeconds(60), () -> {
             MetadataState first = getService(getWorkerNames().getFirst()).getSnapshot();
-            return catalog.isServing()
+            return catalog.findLeader().isPresent()
                     && first.getWitnessNames().size() == Math.min(5, services.size())
                     && first.getWitnesses().previousNames().isEmpty()
                     && getWorkerNames().stream()

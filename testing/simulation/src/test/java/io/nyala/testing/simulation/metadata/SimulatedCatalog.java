@@ -1,165 +1,86 @@
 package io.nyala.testing.simulation.metadata;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.nyala.catalog.CatalogConfig;
-import io.nyala.catalog.proto.CatalogEntry;
-import io.nyala.catalog.service.CatalogRuntime;
-import io.nyala.catalog.service.CatalogService;
-import io.nyala.catalog.service.ReplicatedLog;
-import io.nyala.catalog.state.CatalogStore;
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
-import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.testing.simulation.SimulatedNetwork;
-import io.nyala.testing.simulation.SimulatedTransport;
-import io.nyala.testing.simulation.Simulator;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Three real catalog services on an ideal consensus log in place of Ratis. A deposed leader keeps believing that it
- * leads until one of its appends or reads fails, and an append whose answer is lost may still take effect.
- */
+/** The processes and disks of the catalog replicas. */
 final class SimulatedCatalog {
-    static final List<String> NAMES = List.of("catalog-0", "catalog-1", "catalog-2");
-    static final List<NodeAddress> ADDRESSES =
-            NAMES.stream().map(SimulatedNetwork::getAddress).toList();
+    static final Duration DELETION_GRACE_PERIOD = Duration.ofSeconds(2);
 
-    private static final Duration MAX_CONSENSUS_DELAY = Duration.ofMillis(5);
-
-    private final SimulatedNetwork network;
-    private final Simulator simulator;
+    final SimulatedNetwork network;
+    final List<String> names;
+    final List<NodeAddress> addresses;
+    final Map<String, CatalogDisk> disks = new TreeMap<>();
     private final Set<FenceRule> rules;
-    private final MetadataState seed;
-    private final List<CatalogEntry> committedEntries = new ArrayList<>();
-    private final Map<String, Replica> replicas = new TreeMap<>();
-    private long currentTerm;
-    private String leaderName = NAMES.getFirst();
+    private final Map<String, SimulatedRaft> replicas = new TreeMap<>();
 
-    SimulatedCatalog(SimulatedNetwork network, Set<FenceRule> rules) {
+    /** Bootstraps the disks, and starts nothing yet. */
+    SimulatedCatalog(SimulatedNetwork network, int replicaCount, Set<FenceRule> rules) {
         this.network = network;
-        this.simulator = network.getSimulator();
         this.rules = rules;
+        names = IntStream.range(0, replicaCount).mapToObj(index -> "catalog-" + index).toList();
+        addresses = names.stream().map(SimulatedNetwork::getAddress).toList();
         MetadataEditor editor = new MetadataEditor(MetadataState.INITIAL);
         MetadataState.createBootstrapChanges("admin", null).forEach(editor::applyChange);
-        seed = editor.finish().state();
+        MetadataState seed = editor.finish().state();
+        names.forEach(name -> seedDisk(name, seed));
     }
 
-    /** Starts or restarts every replica, and elects one. */
-    void startReplicas() {
-        NAMES.forEach(name -> replicas.put(name, new Replica(network.startProcess(name))));
-        electLeader();
+    /** Gives a stopped replica a new disk, as a bootstrap or the restore of a backup does. */
+    void seedDisk(String name, MetadataState seed) {
+        CatalogDisk disk = new CatalogDisk();
+        disk.seed = seed;
+        disks.put(name, disk);
     }
 
-    void killReplicas() {
-        NAMES.forEach(name -> network.getProcess(name).killProcess());
+    /** Starts or restarts the replica's process. */
+    void startReplica(String name) {
+        CatalogConfig config = new CatalogConfig(Path.of("unused"), addresses, DELETION_GRACE_PERIOD, Duration.ofHours(1), 1);
+        replicas.put(name, new SimulatedRaft(this, network.startProcess(name), disks.get(name), config, rules));
     }
 
-    /** Loses the end of the log, as if every replica had come back with an old or empty disk. */
-    void revertDisks() {
-        killReplicas();
-        int lostCount = simulator.getRandom().nextInt(4) == 0
-                ? committedEntries.size()
-                : simulator.getRandom().nextInt(30);
-        committedEntries
-                .subList(Math.max(0, committedEntries.size() - lostCount), committedEntries.size())
-                .clear();
+    SimulatedRaft getReplica(String name) {
+        return replicas.get(name);
     }
 
-    void electLeader() {
-        leaderName = simulator.chooseElement(NAMES);
-        Replica leader = replicas.get(leaderName);
-        long term = ++currentTerm;
-        leader.process.execute(() -> {
-            leader.applyEntries();
-            leader.term = term;
-        });
+    /** Returns the running replica that serves in the highest term. */
+    Optional<SimulatedRaft> findLeader() {
+        return replicas.values().stream()
+                .filter(replica -> replica.process.isRunning() && replica.service.isServing() && replica.getLeaderTerm() != 0)
+                .max(Comparator.comparingLong(SimulatedRaft::getLeaderTerm));
     }
 
-    String getLeaderName() {
-        return leaderName;
+    Optional<String> findLeaderName() {
+        return findLeader().map(leader -> leader.process.getLocalIdentity().name());
     }
 
-    boolean isServing() {
-        Replica leader = replicas.get(leaderName);
-        return !leader.process.isKilled() && leader.term == currentTerm && leader.service.isServing();
-    }
-
-    private final class Replica implements ReplicatedLog {
-        final SimulatedTransport process;
-        final CatalogStore store = new CatalogStore();
-        final CatalogService service;
-        long term;
-        int appliedCount;
-
-        Replica(SimulatedTransport process) {
-            this.process = process;
-            service = new CatalogService(
-                    new CatalogConfig(Path.of("unused"), ADDRESSES),
-                    new CatalogRuntime(process, store, this, process, currentTerm == 0 ? seed : null, rules));
-        }
-
-        @Override
-        public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry) {
-            return runAsLeader(() -> {
-                committedEntries.add(entry);
-                CommitResponse response = applyEntries();
-                if (simulator.getRandom().nextInt(50) == 0) {
-                    throw new NyalaException(SqlState.CONNECTION_FAILURE, "the answer of the log was lost");
+    /** Runs handler on another replica of the same cluster, and passes its result back unless that is null. */
+    <T> void callReplica(
+            SimulatedRaft caller, String name, Function<SimulatedRaft, @Nullable T> handler, Consumer<T> listener) {
+        SimulatedRaft callee = replicas.get(name);
+        if (callee != null) {
+            network.sendPacket(caller.process, callee.process, () -> {
+                T reply = handler.apply(callee);
+                if (reply != null) {
+                    network.sendPacket(callee.process, caller.process, () -> listener.accept(reply));
                 }
-                return response;
             });
-        }
-
-        @Override
-        public CompletableFuture<Void> awaitLinearizableRead() {
-            return runAsLeader(() -> null);
-        }
-
-        @Override
-        public long getLeaderTerm() {
-            return term;
-        }
-
-        @Override
-        public boolean isTrusted() {
-            return false;
-        }
-
-        CommitResponse applyEntries() {
-            CommitResponse response = CommitResponse.getDefaultInstance();
-            try {
-                while (appliedCount < committedEntries.size()) {
-                    response = store.applyEntry(committedEntries.get(appliedCount++));
-                }
-            } catch (InvalidProtocolBufferException e) {
-                throw new AssertionError(e);
-            }
-            return response;
-        }
-
-        private <T> CompletableFuture<T> runAsLeader(Supplier<T> action) {
-            long requestTerm = term;
-            return CompletableFuture.supplyAsync(
-                    () -> {
-                        if (requestTerm != currentTerm) {
-                            term = term == currentTerm ? term : 0;
-                            throw new NyalaException(SqlState.CONNECTION_FAILURE, "not the leader");
-                        }
-                        return action.get();
-                    },
-                    task -> process.schedule(simulator.chooseDuration(MAX_CONSENSUS_DELAY), task));
         }
     }
 }

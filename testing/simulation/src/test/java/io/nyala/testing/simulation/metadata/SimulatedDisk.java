@@ -5,14 +5,30 @@ import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.ReplicaStorage;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** A worker's metadata disk. It remembers every state that it has held, so that a restart can find any older copy. */
+/** A worker's metadata disk. It remembers every content that it has held, so that a restart can find any older copy. */
 final class SimulatedDisk implements ReplicaStorage {
-    private final List<MetadataState> history = new ArrayList<>(List.of(MetadataState.INITIAL));
+    private record Image(MetadataState state, Map<Marker, String> markers) {}
+
+    private final List<Image> history = new ArrayList<>(List.of(new Image(MetadataState.INITIAL, Map.of())));
     private int syncedCount = 1;
+
+    MetadataState getState() {
+        return history.getLast().state();
+    }
+
+    SimulatedDisk copy() {
+        SimulatedDisk copy = new SimulatedDisk();
+        copy.history.add(history.getLast());
+        copy.syncLog();
+        return copy;
+    }
 
     void losePower() {
         history.subList(syncedCount, history.size()).clear();
@@ -25,14 +41,30 @@ final class SimulatedDisk implements ReplicaStorage {
     }
 
     @Override
+    public Optional<String> readMarker(Marker marker) {
+        return Optional.ofNullable(history.getLast().markers().get(marker));
+    }
+
+    @Override
+    public void writeMarker(Marker marker, String content) {
+        editMarkers(markers -> markers.put(marker, content));
+        syncLog();
+    }
+
+    @Override
+    public void deleteMarker(Marker marker) {
+        editMarkers(markers -> markers.remove(marker));
+    }
+
+    @Override
     public MetadataState loadState(Consumer<MetadataEditor.Result> replayListener) {
         syncLog();
-        return history.getLast();
+        return getState();
     }
 
     @Override
     public void appendVersions(List<MetadataEditor.Result> versions) {
-        versions.forEach(version -> history.add(version.state()));
+        versions.forEach(version -> appendState(version.state()));
     }
 
     @Override
@@ -42,7 +74,7 @@ final class SimulatedDisk implements ReplicaStorage {
 
     @Override
     public void replaceState(MetadataState state) {
-        history.add(state);
+        appendState(state);
         syncLog();
     }
 
@@ -51,4 +83,15 @@ final class SimulatedDisk implements ReplicaStorage {
 
     @Override
     public void close() {}
+
+    private void appendState(MetadataState state) {
+        history.add(new Image(state, history.getLast().markers()));
+    }
+
+    private void editMarkers(Consumer<Map<Marker, String>> edit) {
+        Map<Marker, String> markers = new EnumMap<>(Marker.class);
+        markers.putAll(history.getLast().markers());
+        edit.accept(markers);
+        history.add(new Image(getState(), markers));
+    }
 }
