@@ -25,8 +25,9 @@ public record CatalogRecovery(RpcTransport transport, List<NodeAddress> catalogA
      * @param abandonedNames the nodes to go on without, for the next seconds; empty only asks
      */
     public RecoveryResponse sendRequest(List<String> abandonedNames) {
-        RecoveryRequest request =
-                RecoveryRequest.newBuilder().addAllAbandonedNames(abandonedNames).build();
+        RecoveryRequest request = RecoveryRequest.newBuilder()
+                .addAllAbandonedNames(abandonedNames)
+                .build();
         List<CompletableFuture<Optional<RecoveryResponse>>> replies = catalogAddresses.stream()
                 .map(address -> transport
                         .getConnection(address, Lane.CONTROL)
@@ -46,11 +47,17 @@ public record CatalogRecovery(RpcTransport transport, List<NodeAddress> catalogA
                 responses.stream().map(RecoveryResponse::getStatus).toList();
         return RecoveryResponse.newBuilder()
                 .setServing(responses.stream().anyMatch(RecoveryResponse::getServing))
-                .setVersion(responses.stream().mapToLong(RecoveryResponse::getVersion).max().orElseThrow())
+                .setVersion(responses.stream()
+                        .mapToLong(RecoveryResponse::getVersion)
+                        .max()
+                        .orElseThrow())
                 .setStatus(RecoveryStatus.newBuilder()
                         .addAllAwaitedNames(mergeNames(statuses.stream().map(RecoveryStatus::getAwaitedNamesList)))
                         .addAllForkedNames(mergeNames(statuses.stream().map(RecoveryStatus::getForkedNamesList)))
-                        .setReason(statuses.stream().map(RecoveryStatus::getReason).max(String::compareTo).orElseThrow()))
+                        .setReason(statuses.stream()
+                                .map(RecoveryStatus::getReason)
+                                .max(String::compareTo)
+                                .orElseThrow()))
                 .build();
     }
 

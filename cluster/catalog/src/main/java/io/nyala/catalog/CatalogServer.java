@@ -1,8 +1,5 @@
 package io.nyala.catalog;
 
-import io.nyala.metadata.proto.RecoveryStatus;
-import java.security.SecureRandom;
-import java.util.List;
 import io.nyala.catalog.raft.RatisLog;
 import io.nyala.catalog.service.CatalogRuntime;
 import io.nyala.catalog.service.CatalogService;
@@ -10,6 +7,7 @@ import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
@@ -18,6 +16,8 @@ import io.nyala.rpc.RpcTransport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -40,7 +40,8 @@ public final class CatalogServer implements AutoCloseable {
         Path seedFile = config.dataDirectory().resolve(SEED_FILE_NAME);
         MetadataState seed = Files.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
         log = new RatisLog(config, transport, store, executor);
-        service = new CatalogService(config, new CatalogRuntime(transport, store, log, executor, seed, new SecureRandom(), FenceRule.ALL));
+        service = new CatalogService(
+                config, new CatalogRuntime(transport, store, log, executor, seed, new SecureRandom(), FenceRule.ALL));
     }
 
     /**

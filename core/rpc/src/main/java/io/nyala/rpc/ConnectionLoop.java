@@ -1,12 +1,12 @@
 package io.nyala.rpc;
 
-import java.util.function.Consumer;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** An event loop with its open connections, whose silence it checks with one timer. */
 final class ConnectionLoop {

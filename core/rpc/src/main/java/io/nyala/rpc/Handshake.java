@@ -1,6 +1,5 @@
 package io.nyala.rpc;
 
-import java.util.OptionalInt;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -11,6 +10,7 @@ import io.nyala.rpc.proto.HandshakeMessage;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.OptionalInt;
 
 /**
  * Mutual proof of the cluster secret. The acceptor sends a nonce; the initiator answers with its identity, its own nonce
@@ -52,7 +52,7 @@ abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     final HandshakeMessage.Builder createMessage() {
         return HandshakeMessage.newBuilder()
                 .setMinProtocolVersion(transport.protocolRange.minVersion())
-.setMaxProtocolVersion(transport.protocolRange.maxVersion())
+                .setMaxProtocolVersion(transport.protocolRange.maxVersion())
                 .setNonce(nonce);
     }
 
@@ -61,7 +61,7 @@ abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
                 .setName(identity.name())
                 .setIncarnation(identity.incarnation())
                 .setClusterId(transport.getClusterIdentity().getId())
-.setLane(lane.ordinal());
+                .setLane(lane.ordinal());
         return message.setProof(ByteString.copyFrom(computeProof(role, peerNonce, message.build())))
                 .build();
     }
@@ -74,7 +74,8 @@ abstract class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
     static ProtocolRange readProtocolRange(HandshakeMessage message) {
         int maxVersion = message.getMaxProtocolVersion();
-        return new ProtocolRange(message.getMinProtocolVersion() == 0 ? maxVersion : message.getMinProtocolVersion(), maxVersion);
+        return new ProtocolRange(
+                message.getMinProtocolVersion() == 0 ? maxVersion : message.getMinProtocolVersion(), maxVersion);
     }
 
     final OptionalInt findProtocolVersion(HandshakeMessage message) {

@@ -18,10 +18,7 @@ final class InitiatorHandshake extends Handshake {
     private boolean challenged;
 
     InitiatorHandshake(
-NettyTransport transport,
-            ConnectionPool.Target target,
-            NettyConnection connection,
-            ConnectionPool pool) {
+            NettyTransport transport, ConnectionPool.Target target, NettyConnection connection, ConnectionPool pool) {
         super(transport);
         this.identity = transport.getLocalIdentity();
         this.target = target;
@@ -62,7 +59,8 @@ NettyTransport transport,
     }
 
     private void completeHandshake(HandshakeMessage message) {
-        ConnectionClosedException mismatch = target.checkPeer(new NodeIdentity(message.getName(), message.getIncarnation()));
+        ConnectionClosedException mismatch =
+                target.checkPeer(new NodeIdentity(message.getName(), message.getIncarnation()));
         if (mismatch != null) {
             connection.close(mismatch);
         } else if (connection.isOpen()) {

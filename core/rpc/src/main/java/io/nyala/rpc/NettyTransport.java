@@ -1,10 +1,5 @@
 package io.nyala.rpc;
 
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -22,11 +17,16 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An RpcTransport over TCP with one listening port, one control event loop, and a few event loops for data. */
 public final class NettyTransport implements RpcTransport, AutoCloseable {
@@ -59,7 +59,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     private volatile @Nullable String disconnectReason;
 
     private NettyTransport(TransportConfig config, ProtocolRange protocolRange) {
-this.protocolRange = protocolRange;
+        this.protocolRange = protocolRange;
         this.config = config;
         TlsConfig tls = config.tls();
         serverTls = tls == null ? null : tls.createServerContext();

@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            RecoverCommand.class,
             SqlCommand.class,
             LoadCommand.class,
             CertificateCommand.class,

@@ -23,7 +23,8 @@ import picocli.CommandLine.Option;
 /** The only way to make the catalog serve without the evidence of the recovery rule. */
 @Command(
         name = "recover",
-        description = "Shows the nodes that a restarted catalog waits for. With --without, goes on without them, which may lose commits.")
+        description =
+                "Shows the nodes that a restarted catalog waits for. With --without, goes on without them, which may lose commits.")
 final class RecoverCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
@@ -33,7 +34,8 @@ final class RecoverCommand implements Callable<Integer> {
             names = "--config",
             required = true,
             paramLabel = "FILE",
-            description = "The configuration file of a worker or catalog replica on this machine. In a local cluster: DIRECTORY/run/worker-1.conf.")
+            description =
+                    "The configuration file of a worker or catalog replica on this machine. In a local cluster: DIRECTORY/run/worker-1.conf.")
     private Path configFile = Path.of("");
 
     @Option(
@@ -46,15 +48,23 @@ final class RecoverCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(Setting.NAME.key(), "recover"));
-        try (NettyTransport transport =
-                NettyTransport.start(NetworkConfig.createFrom(settings).transport().withPort(0))) {
+        try (NettyTransport transport = NettyTransport.start(
+                NetworkConfig.createFrom(settings).transport().withPort(0))) {
             CatalogRecovery recovery = new CatalogRecovery(transport, settings.getValue(Setting.CATALOG_ADDRESSES));
-            RecoveryResponse response = waitForResponse(recovery, List.of(), STATUS_TIMEOUT, answer -> !answer.getStatus().getReason().isEmpty());
+            RecoveryResponse response = waitForResponse(
+                    recovery,
+                    List.of(),
+                    STATUS_TIMEOUT,
+                    answer -> !answer.getStatus().getReason().isEmpty());
             if (!response.getServing() && !abandonedNames.isEmpty()) {
                 checkNames(listBlockingNames(response));
                 System.out.println(describeLoss(abandonedNames, response.getVersion()));
                 response = waitForResponse(
-                        recovery, abandonedNames, RECOVERY_TIMEOUT, answer -> !abandonedNames.containsAll(listBlockingNames(answer)) && listBlockingNames(answer).stream().noneMatch(abandonedNames::contains));
+                        recovery,
+                        abandonedNames,
+                        RECOVERY_TIMEOUT,
+                        answer -> !abandonedNames.containsAll(listBlockingNames(answer))
+                                && listBlockingNames(answer).stream().noneMatch(abandonedNames::contains));
             }
             if (response.getServing()) {
                 System.out.println("The catalog serves metadata version " + response.getVersion() + ".");
@@ -71,7 +81,9 @@ final class RecoverCommand implements Callable<Integer> {
             throws InterruptedException {
         long startNanos = System.nanoTime();
         RecoveryResponse response = recovery.sendRequest(names);
-        while (!response.getServing() && !isFinal.test(response) && System.nanoTime() - startNanos < timeout.toNanos()) {
+        while (!response.getServing()
+                && !isFinal.test(response)
+                && System.nanoTime() - startNanos < timeout.toNanos()) {
             Thread.sleep(POLL_INTERVAL);
             response = recovery.sendRequest(names);
         }
@@ -88,8 +100,11 @@ final class RecoverCommand implements Callable<Integer> {
 
     private void printWait(RecoveryResponse response) {
         String reason = response.getStatus().getReason();
-        System.out.println("The catalog does not serve: " + (reason.isEmpty() ? "it is still recovering" : reason) + ".");
-        List<String> names = Stream.concat(abandonedNames.stream(), listBlockingNames(response).stream()).distinct().toList();
+        System.out.println(
+                "The catalog does not serve: " + (reason.isEmpty() ? "it is still recovering" : reason) + ".");
+        List<String> names = Stream.concat(abandonedNames.stream(), listBlockingNames(response).stream())
+                .distinct()
+                .toList();
         if (!listBlockingNames(response).isEmpty()) {
             System.out.println("Start them if you can. If their disks are lost, go on without them:");
             System.out.println("  nyala recover --config " + configFile + " --without " + String.join(",", names));

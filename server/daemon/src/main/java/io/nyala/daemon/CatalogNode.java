@@ -9,6 +9,7 @@ import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.transfer.RestoreSource;
 import io.nyala.topic.Topic;
@@ -45,14 +46,18 @@ final class CatalogNode implements Node {
                 defaults.replicaAddresses(),
                 settings.getValue(Setting.DELETION_GRACE_PERIOD),
                 settings.getValue(Setting.WRITE_TIMEOUT),
-                defaults.snapshotEntryCount(),
-                settings.getValue(Setting.FORCE_RECOVERY));
+                defaults.snapshotEntryCount());
         server = context.addResource(CatalogServer.start(config, transport));
     }
 
     @Override
     public boolean isServing() {
-        return server.isLeader() ? server.isServing() : server.getVersion() > 0;
+        return server.isLeader() ? server.isServing() || server.isAwaitingFirstWorker() : server.getVersion() > 0;
+    }
+
+    @Override
+    public RecoveryStatus getRecoveryStatus() {
+        return server.getRecoveryStatus();
     }
 
     @Override
@@ -64,6 +69,7 @@ final class CatalogNode implements Node {
     public void addHealthFields(Map<String, Object> fields) {
         fields.put("metadata_version", server.getVersion());
         fields.put("leader", server.isLeader());
+        fields.put("alerts", server.listAlerts());
         fields.put("health_service_reachable", membership.isServiceConnected());
     }
 
@@ -76,6 +82,10 @@ final class CatalogNode implements Node {
     public void addMetrics(Metrics metrics) {
         metrics.addTopicBytes(Topic.MEMBERSHIP.getReceivedBytes(transport), server.getReceivedBytes());
         metrics.addMetadataVersion(server.getVersion());
+        metrics.addGauge(
+                "nyala_catalog_alerts",
+                "Logs that were set aside, and replicas of another cluster",
+                server.listAlerts().size());
         metrics.addGauge("nyala_catalog_leader", "1 if this replica is the serving leader", server.isServing() ? 1 : 0);
     }
 }

@@ -1,7 +1,5 @@
 package io.nyala.daemon;
 
-import io.nyala.metadata.proto.RecoveryStatus;
-import java.util.List;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.http.HttpResponse;
@@ -9,10 +7,12 @@ import io.nyala.daemon.http.Json;
 import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.daemon.web.ClusterOverview;
 import io.nyala.daemon.web.WebFrontend;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.rpc.TlsConfig;
 import io.nyala.rpc.TransportConfig;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -102,13 +102,17 @@ public final class Daemon implements AutoCloseable {
 
     private @Nullable String findHaltReason() {
         Node startedNode = node;
-        return startedNode == null || !startedNode.getHaltReason().isDone() ? null : startedNode.getHaltReason().join();
+        return startedNode == null || !startedNode.getHaltReason().isDone()
+                ? null
+                : startedNode.getHaltReason().join();
     }
 
     private HttpResponse getHealthResponse() {
         Node startedNode = node;
         String haltReason = findHaltReason();
-        String status = haltReason != null ? "halted" : draining ? "draining" : startedNode != null && startedNode.isServing() ? "serving" : "starting";
+        String status = haltReason != null
+                ? "halted"
+                : draining ? "draining" : startedNode != null && startedNode.isServing() ? "serving" : "starting";
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("status", status);
         fields.put("name", context.transport.getLocalIdentity().name());

@@ -1,11 +1,11 @@
 package io.nyala.daemon;
 
-import io.nyala.metadata.proto.RecoveryStatus;
-import java.util.concurrent.CompletableFuture;
 import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.health.MembershipView;
+import io.nyala.metadata.proto.RecoveryStatus;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The modules of one role, wired together and started. */
 interface Node {

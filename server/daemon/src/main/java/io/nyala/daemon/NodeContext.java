@@ -1,11 +1,11 @@
 package io.nyala.daemon;
 
-import io.nyala.daemon.config.NodeRole;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.daemon.config.CertificateCheck;
 import io.nyala.daemon.config.NetworkConfig;
+import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.http.HttpServer;

@@ -18,6 +18,7 @@ import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.pgwire.PgServer;
@@ -34,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +120,9 @@ final class WorkerNode implements Node {
         }
         membership.joinCluster();
         while (!metadataLoaded.await(WAIT_NOTICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (getHaltReason().isDone()) {
+                return;
+            }
             LOG.warn(
                     "Waiting for the first metadata from the catalog at {}",
                     context.settings.getValue(Setting.CATALOG_ADDRESSES));
@@ -141,6 +146,16 @@ final class WorkerNode implements Node {
     @Override
     public boolean isServing() {
         return sqlServer != null;
+    }
+
+    @Override
+    public CompletableFuture<String> getHaltReason() {
+        return metadata.getHaltReason();
+    }
+
+    @Override
+    public RecoveryStatus getRecoveryStatus() {
+        return metadata.getRecoveryStatus();
     }
 
     @Override

@@ -1,13 +1,10 @@
 package io.nyala.catalog.raft;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.ReplicationLevel;
-import java.util.function.Predicate;
-import io.nyala.metadata.FeatureLevel;
-import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.FeatureLevel;
+import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import java.io.Closeable;
@@ -16,9 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +21,14 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReplicationLevel;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -84,17 +81,18 @@ final class RaftReplica implements Closeable {
             List<NodeAddress> replicaAddresses,
             RpcTransport transport,
             CatalogStateMachine stateMachine,
- RecoveryState localState)
+            RecoveryState localState)
             throws IOException {
         this.stateMachine = stateMachine;
         Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
         replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
         barrier = new VotingBarrier(
-                replicaAddresses.stream().map(NodeAddress::toString).toList(), transport.getLocalAddress().toString(), localState);
+                replicaAddresses.stream().map(NodeAddress::toString).toList(),
+                transport.getLocalAddress().toString(),
+                localState);
         link = new RaftLink(transport, addresses, barrier);
         Parameters parameters = new Parameters();
-        parameters.put(
-                TransportRpcType.FACTORY_PARAMETER, link, ServerFactory.class);
+        parameters.put(TransportRpcType.FACTORY_PARAMETER, link, ServerFactory.class);
         server = RaftServer.newBuilder()
                 .setServerId(getPeerId(replicaAddresses.indexOf(transport.getLocalAddress())))
                 .setGroup(RaftGroup.valueOf(
@@ -151,7 +149,8 @@ final class RaftReplica implements Closeable {
     }
 
     ReplicaStatus getStatus(boolean serving) {
-        return barrier.createStatus(division.getInfo().getCurrentTerm(), getLastEntry(), serving && getLeaderTerm() != 0)
+        return barrier.createStatus(
+                        division.getInfo().getCurrentTerm(), getLastEntry(), serving && getLeaderTerm() != 0)
                 .setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .build();
     }

@@ -1,14 +1,5 @@
 package io.nyala.catalog.raft;
 
-import io.nyala.common.DurableFiles;
-import io.nyala.rpc.ConnectionClosedException;
-import io.nyala.rpc.NodeAddress;
-import io.nyala.metadata.fence.RecoveryState;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.nyala.catalog.CatalogConfig;
@@ -17,12 +8,16 @@ import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.service.ReplicatedLog;
 import io.nyala.catalog.state.CatalogStore;
+import io.nyala.common.DurableFiles;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.RpcTransport;
 import java.io.Closeable;
@@ -30,16 +25,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,7 +133,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     public Map<String, RecoveryState> getReplicaStates() {
         RaftReplica current = replica;
         return current == null
-                ? config.replicaAddresses().stream().collect(Collectors.toMap(NodeAddress::toString, _ -> RecoveryState.SILENT))
+                ? config.replicaAddresses().stream()
+                        .collect(Collectors.toMap(NodeAddress::toString, _ -> RecoveryState.SILENT))
                 : current.getBarrier().getReplicaStates(current.getLeaderTerm());
     }
 
@@ -167,7 +167,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     /** Thread-safe. */
     public List<String> listAlerts() {
-        return Stream.concat(setAsideAlerts.stream(), clusterMismatches.values().stream()).toList();
+        return Stream.concat(setAsideAlerts.stream(), clusterMismatches.values().stream())
+                .toList();
     }
 
     @Override
@@ -206,11 +207,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             DurableFiles.replaceFile(incompleteFile, new byte[0]);
         }
         try (Stream<Path> paths = Files.list(config.dataDirectory())) {
-            setAsideAlerts = paths.filter(path -> String.valueOf(path.getFileName()).startsWith(SET_ASIDE_PREFIX))
+            setAsideAlerts = paths.filter(
+                            path -> String.valueOf(path.getFileName()).startsWith(SET_ASIDE_PREFIX))
                     .map(path -> "a log that the leader contradicted is kept in " + path.getFileName())
                     .toList();
         }
-        RecoveryState localState = logSetAside ? RecoveryState.SILENT : RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
+        RecoveryState localState =
+                logSetAside ? RecoveryState.SILENT : RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
         CatalogStateMachine stateMachine =
                 new CatalogStateMachine(store, config.snapshotEntryCount(), executor, service::checkLeadership);
         replica = new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine, localState);
@@ -236,7 +239,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 }
                 current.compactLog();
                 boolean waitedForPeers = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos();
-                current.compareLogs(readPeerStatuses(), states -> waitedForPeers && service.hasElectionEvidence(states));
+                current.compareLogs(
+                        readPeerStatuses(), states -> waitedForPeers && service.hasElectionEvidence(states));
                 if (current.getBarrier().isCaughtUp()) {
                     Files.deleteIfExists(config.dataDirectory().resolve(INCOMPLETE_FILE_NAME));
                 }
@@ -277,11 +281,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         payload -> Payloads.parse(ReplicaStatus.parser(), payload),
                         STATUS_TIMEOUT)
                 .handle((status, error) -> {
-                    clusterMismatches.compute(address, (_, _) -> error != null
-                                    && NyalaException.from(error) instanceof ConnectionClosedException closure
-                                    && closure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER
-                            ? closure.getMessage()
-                            : null);
+                    clusterMismatches.compute(
+                            address,
+                            (_, _) -> error != null
+                                            && NyalaException.from(error) instanceof ConnectionClosedException closure
+                                            && closure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER
+                                    ? closure.getMessage()
+                                    : null);
                     return Optional.ofNullable(status);
                 });
     }

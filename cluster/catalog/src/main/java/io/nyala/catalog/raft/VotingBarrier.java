@@ -69,7 +69,8 @@ public final class VotingBarrier {
         }
         if (electionStalled && statuses.size() > 1) {
             Map<String, ReplicaStatus> others = new LinkedHashMap<>(statuses);
-            others.values().remove(Collections.max(statuses.values(), Comparator.comparing(VotingBarrier::getLastEntry)));
+            others.values()
+                    .remove(Collections.max(statuses.values(), Comparator.comparing(VotingBarrier::getLastEntry)));
             compareLogs(hasEvidence.test(collectStates(others, 0)) ? others : statuses, unusedTerm);
         } else if (statuses.size() == replicaNames.size() - 1
                 || (statuses.size() >= replicaNames.size() / 2 && hasEvidence.test(collectStates(statuses, 0)))) {

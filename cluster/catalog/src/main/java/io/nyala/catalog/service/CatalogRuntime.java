@@ -1,12 +1,12 @@
 package io.nyala.catalog.service;
 
-import java.util.random.RandomGenerator;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.RpcTransport;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,28 +1,27 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.proto.RecoveryResponse;
-import io.nyala.metadata.proto.RecoveryRequest;
-import io.nyala.metadata.proto.RecoveryStatus;
-import io.nyala.metadata.fence.FenceRule;
-import io.nyala.metadata.fence.RecoveryState;
-import io.nyala.rpc.Connection;
-import java.util.Set;
-import java.util.List;
-import java.util.Map;
 import io.nyala.catalog.CatalogConfig;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitRequest;
-import io.nyala.metadata.proto.LeaderAnnouncement;
+import io.nyala.metadata.proto.RecoveryRequest;
+import io.nyala.metadata.proto.RecoveryResponse;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.rpc.Connection;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.Scheduler;
 import io.nyala.topic.Topic;
 import io.nyala.topic.TopicPublisher;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +61,9 @@ public final class CatalogService implements AutoCloseable {
         runtime.store().setVersionListener(externalBlobs -> {
             externalBlobs.forEach(blobServer::offerBlob);
             publisher.publishChanges();
-            transport.getClusterIdentity().setId(runtime.store().getState().getLineage().getClusterId());
+            transport
+                    .getClusterIdentity()
+                    .setId(runtime.store().getState().getLineage().getClusterId());
         });
         transport.registerHandler(MetadataMessages.REPORT_WORKER, this::handleReport);
         transport.registerHandler(MetadataMessages.READ_POSITION, this::handleRead);
@@ -168,7 +169,8 @@ public final class CatalogService implements AutoCloseable {
         workers.resetSilence();
         announcer.announceRole(term, false);
         if (term != 0) {
-            LogVerifier started = new LogVerifier(runtime, workers, announcer.getAnnouncement().getAnnouncementId());
+            LogVerifier started = new LogVerifier(
+                    runtime, workers, announcer.getAnnouncement().getAnnouncementId());
             verifier = started;
             started.getVerified().thenRun(() -> {
                 if (verifier == started) {
@@ -180,7 +182,10 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void startServing(long term) {
-        LOG.info("Serving metadata version {} in term {}", runtime.store().getState().getVersion(), term);
+        LOG.info(
+                "Serving metadata version {} in term {}",
+                runtime.store().getState().getVersion(),
+                term);
         verifier = null;
         waitTickCount = 0;
         workers.abandonNodes(Set.of());
@@ -220,7 +225,8 @@ public final class CatalogService implements AutoCloseable {
                 .setStatus(getRecoveryStatus())
                 .setServing(leader != null)
                 .setVersion(workers.getConnectedWorkers()
-                        .filter(worker -> !getRecoveryStatus().getForkedNamesList().contains(worker.getName()))
+                        .filter(worker ->
+                                !getRecoveryStatus().getForkedNamesList().contains(worker.getName()))
                         .mapToLong(worker -> worker.report().getApplied().getVersion())
                         .reduce(runtime.store().getState().getVersion(), Math::max))
                 .build());

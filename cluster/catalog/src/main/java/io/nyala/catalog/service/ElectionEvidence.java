@@ -20,7 +20,8 @@ record ElectionEvidence(WitnessSet witnesses, Map<String, WorkerReport> reports,
     static final ElectionEvidence NONE = new ElectionEvidence(WitnessSet.NONE, Map.of(), Set.of());
 
     /** Takes the witness set of the most advanced state, be it the replica's or a worker's. */
-    static ElectionEvidence collect(MetadataState state, Map<String, WorkerReport> reports, Set<String> abandonedNames) {
+    static ElectionEvidence collect(
+            MetadataState state, Map<String, WorkerReport> reports, Set<String> abandonedNames) {
         List<String> witnessNames = reports.values().stream()
                 .filter(report -> Histories.ORDER.compare(report.getApplied(), state.getPosition()) > 0)
                 .max(Comparator.comparing(WorkerReport::getApplied, Histories.ORDER))

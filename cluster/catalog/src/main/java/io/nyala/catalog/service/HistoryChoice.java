@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import java.util.function.UnaryOperator;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.RecoveryRule;
 import io.nyala.metadata.fence.RecoveryState;
@@ -9,12 +8,14 @@ import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
+import io.nyala.rpc.ClusterIdentity;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -22,11 +23,13 @@ import java.util.stream.Stream;
  * nodes that it contains satisfy the RecoveryRule. No I/O.
  *
  * @param knownStates the leader's own state, and then those that it has fetched from workers
+ * @param clusterId the id on the leader's disk, which a state without an epoch must not replace by a new one
  * @param reports the workers' reports since the leader's announcement, without the abandoned workers
  * @param abandonedNames the nodes that an operator has given up, which count as empty disks
  */
 record HistoryChoice(
         List<MetadataState> knownStates,
+        long clusterId,
         Map<String, RecoveryState> replicaStates,
         Map<String, WorkerReport> reports,
         Set<String> abandonedNames,
@@ -34,7 +37,8 @@ record HistoryChoice(
     /** Returns the state to serve from, or empty if the leader must wait. */
     Optional<MetadataState> chooseState() {
         List<MetadataState> verifiedStates = listCandidates()
-                .filter(state -> findAwaitedNodes(state).isEmpty() || !rules.contains(FenceRule.LEADER_WAITS_FOR_EVIDENCE))
+                .filter(state ->
+                        findAwaitedNodes(state).isEmpty() || !rules.contains(FenceRule.LEADER_WAITS_FOR_EVIDENCE))
                 .toList();
         return verifiedStates.stream()
                 .filter(state -> verifiedStates.stream().allMatch(other -> keepsCommits(state, other)))
@@ -45,7 +49,8 @@ record HistoryChoice(
     boolean mayLackCommits(MetadataState chosen) {
         boolean isNewCluster = chosen.getVersion() == 1;
         return !isNewCluster
-                && (!abandonedNames.isEmpty() || !findAwaitedNodes(chosen, RecoveryState.SILENT).isEmpty());
+                && (!abandonedNames.isEmpty()
+                        || !findAwaitedNodes(chosen, RecoveryState.SILENT).isEmpty());
     }
 
     /** Explains why chooseState is empty. */
@@ -55,19 +60,25 @@ record HistoryChoice(
                 .orElse(null);
         if (best == null) {
             return RecoveryStatus.newBuilder()
-                    .setReason("no node that has answered has any metadata: start a worker that has, restore a backup, or"
-                            + " start a new cluster with the setting bootstrap")
+                    .setReason(
+                            "no node that has answered has the metadata of this cluster: start a worker that has, restore a backup, or"
+                                    + " start a new cluster with the setting bootstrap")
                     .build();
         }
         List<String> forkedNames = findForkedWorkers(best);
         return RecoveryMessages.createStatus(
-                findAwaitedNodes(best).stream().filter(name -> !forkedNames.contains(name)).toList(), forkedNames);
+                findAwaitedNodes(best).stream()
+                        .filter(name -> !forkedNames.contains(name))
+                        .toList(),
+                forkedNames);
     }
 
     /** Returns the most advanced state first. */
     private Stream<MetadataState> listCandidates() {
         return knownStates.stream()
                 .filter(state -> state.getVersion() > 0 && keepsCommits(state, knownStates.getFirst()))
+                .filter(state -> clusterId == ClusterIdentity.UNKNOWN
+                        || clusterId == state.getLineage().getClusterId())
                 .sorted(Comparator.comparing(MetadataState::getPosition, Histories.ORDER.reversed()));
     }
 
@@ -84,13 +95,16 @@ record HistoryChoice(
         List<MetadataState> coveredStates = listCoveredStates(candidate);
         UnaryOperator<RecoveryState> countState = state -> state == RecoveryState.EMPTY ? emptyState : state;
         Map<String, RecoveryState> countedReplicas = new LinkedHashMap<>(replicaStates);
-        countedReplicas.replaceAll((name, state) -> countState.apply(abandonedNames.contains(name)
-                ? RecoveryState.EMPTY
-                : coveredStates.contains(knownStates.getFirst()) ? state : RecoveryState.SILENT));
+        countedReplicas.replaceAll((name, state) -> countState.apply(
+                abandonedNames.contains(name)
+                        ? RecoveryState.EMPTY
+                        : coveredStates.contains(knownStates.getFirst()) ? state : RecoveryState.SILENT));
         return coveredStates.stream()
                 .filter(state -> state == candidate || !Histories.containsState(candidate, state))
                 .flatMap(state -> RecoveryRule.findAwaitedNodes(
-                        countedReplicas, state.getWitnesses(), name -> countState.apply(getWitnessState(name, coveredStates)))
+                        countedReplicas,
+                        state.getWitnesses(),
+                        name -> countState.apply(getWitnessState(name, coveredStates)))
                         .stream())
                 .distinct()
                 .toList();
@@ -122,7 +136,8 @@ record HistoryChoice(
     private List<String> findForkedWorkers(MetadataState candidate) {
         List<MetadataState> coveredStates = listCoveredStates(candidate);
         return reports.entrySet().stream()
-                .filter(report -> isContained(report.getValue(), knownStates) && !isContained(report.getValue(), coveredStates))
+                .filter(report ->
+                        isContained(report.getValue(), knownStates) && !isContained(report.getValue(), coveredStates))
                 .map(Map.Entry::getKey)
                 .toList();
     }

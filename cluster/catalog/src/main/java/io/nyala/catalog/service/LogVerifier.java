@@ -1,11 +1,5 @@
 package io.nyala.catalog.service;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.HashMap;
-import io.nyala.metadata.state.Histories;
-import io.nyala.metadata.proto.WorkerReport;
-import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.catalog.proto.AdoptionStep;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
@@ -13,14 +7,19 @@ import io.nyala.common.NyalaException;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
-import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.proto.RecoveryStatus;
+import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobClient;
+import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +89,12 @@ final class LogVerifier {
             return;
         }
         HistoryChoice choice = new HistoryChoice(
-                knownStates, runtime.log().getReplicaStates(), reports, workers.getAbandonedNames(), runtime.rules());
+                knownStates,
+                runtime.transport().getClusterIdentity().getId(),
+                runtime.log().getReplicaStates(),
+                reports,
+                workers.getAbandonedNames(),
+                runtime.rules());
         MetadataState chosen = choice.chooseState().orElse(null);
         status = chosen == null ? choice.describeWait() : RecoveryStatus.getDefaultInstance();
         // Without witnesses the rule cannot tell a new cluster from one whose catalog disks were all replaced.
@@ -147,7 +151,8 @@ final class LogVerifier {
             LOG.warn("Going on without {}, by an operator's command", workers.getAbandonedNames());
         }
         runStep(runtime.log()
-                .appendOperations(List.of(new Operation.StartEpoch(runtime.random().nextLong(1, Long.MAX_VALUE), forced)))
+                .appendOperations(
+                        List.of(new Operation.StartEpoch(runtime.random().nextLong(1, Long.MAX_VALUE), forced)))
                 .thenRunAsync(() -> verified.complete(null), runtime.transport().getScheduler()));
     }
 

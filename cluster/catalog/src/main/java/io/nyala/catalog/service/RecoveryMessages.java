@@ -15,7 +15,8 @@ final class RecoveryMessages {
                     .formatted(String.join(", ", awaitedNames)));
         }
         if (!forkedNames.isEmpty()) {
-            reason.add("the metadata of %s contradicts that of the other nodes".formatted(String.join(", ", forkedNames)));
+            reason.add(
+                    "the metadata of %s contradicts that of the other nodes".formatted(String.join(", ", forkedNames)));
         }
         return RecoveryStatus.newBuilder()
                 .addAllAwaitedNames(awaitedNames)
@@ -27,7 +28,8 @@ final class RecoveryMessages {
     static RecoveryStatus createMinorityStatus(List<String> silentReplicaNames) {
         return RecoveryStatus.newBuilder()
                 .addAllAwaitedNames(silentReplicaNames)
-                .setReason("it needs a majority of its replicas, and waits for " + String.join(", ", silentReplicaNames))
+                .setReason(
+                        "it needs a majority of its replicas, and waits for " + String.join(", ", silentReplicaNames))
                 .build();
     }
 }

@@ -1,14 +1,14 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.fence.RecoveryState;
-import java.util.Map;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.state.ChangeWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The consensus underneath a CatalogStore. Futures may complete on any thread. */

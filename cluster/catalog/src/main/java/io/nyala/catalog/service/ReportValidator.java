@@ -28,7 +28,8 @@ final class ReportValidator {
     }
 
     boolean isValid(WorkerReport report) {
-        return report.getReportRound() == validRound || !runtime.rules().contains(FenceRule.RECOVERY_INVALIDATES_REPORTS);
+        return report.getReportRound() == validRound
+                || !runtime.rules().contains(FenceRule.RECOVERY_INVALIDATES_REPORTS);
     }
 
     /** Call before the report of worker is used. */
@@ -60,12 +61,16 @@ final class ReportValidator {
                 .whenCompleteAsync(
                         (_, error) -> {
                             confirming = false;
-                            if (error != null || announcementId != announcer.getAnnouncement().getAnnouncementId()) {
+                            if (error != null
+                                    || announcementId
+                                            != announcer.getAnnouncement().getAnnouncementId()) {
                                 return;
                             }
                             if (countAtStart == invalidationCount) {
                                 validRound = announcer.startReportRound();
-                                workers.getConnectedWorkers().filter(this::isWitness).forEach(announcer::sendAnnouncement);
+                                workers.getConnectedWorkers()
+                                        .filter(this::isWitness)
+                                        .forEach(announcer::sendAnnouncement);
                             }
                             confirmLeadership();
                         },
@@ -74,6 +79,7 @@ final class ReportValidator {
 
     private boolean isWitness(WorkerRegistry.Worker worker) {
         WitnessSet witnesses = runtime.store().getState().getWitnesses();
-        return witnesses.names().contains(worker.getName()) || witnesses.previousNames().contains(worker.getName());
+        return witnesses.names().contains(worker.getName())
+                || witnesses.previousNames().contains(worker.getName());
     }
 }

@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import org.jspecify.annotations.Nullable;
 import io.nyala.catalog.CatalogConfig;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -19,6 +18,7 @@ import io.nyala.rpc.Scheduler;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +44,12 @@ final class ServingLeader {
     private long pendingCommitBytes;
     private boolean stopped;
 
-    ServingLeader(CatalogConfig config, CatalogRuntime runtime, WorkerRegistry workers, LeaderAnnouncer announcer, BlobServer blobServer) {
+    ServingLeader(
+            CatalogConfig config,
+            CatalogRuntime runtime,
+            WorkerRegistry workers,
+            LeaderAnnouncer announcer,
+            BlobServer blobServer) {
         this.runtime = runtime;
         this.workers = workers;
         this.scheduler = runtime.transport().getScheduler();
@@ -64,13 +69,14 @@ final class ServingLeader {
     CompletableFuture<CommitResponse> commit(CommitRequest request) {
         List<String> blockingNames = findBlockingWitnesses(request);
         if (!blockingNames.isEmpty() && !changesLifecycles(request)) {
-            return CompletableFuture.completedFuture(createRefusal(
-                    "the catalog cannot reach a majority of the witnesses %s, and waits for %s; %s".formatted(
-                            runtime.store().getState().getWitnessNames(),
-                            String.join(", ", blockingNames),
-                            request.getSync()
-                                    ? "sync_mode requires that majority"
-                                    : "a durable commit requires that majority, or three catalog replicas")));
+            return CompletableFuture.completedFuture(
+                    createRefusal("the catalog cannot reach a majority of the witnesses %s, and waits for %s; %s"
+                            .formatted(
+                                    runtime.store().getState().getWitnessNames(),
+                                    String.join(", ", blockingNames),
+                                    request.getSync()
+                                            ? "sync_mode requires that majority"
+                                            : "a durable commit requires that majority, or three catalog replicas")));
         }
         int sizeBytes = request.getChanges().size();
         if (sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES && pendingCommitBytes + sizeBytes > MAX_PENDING_COMMIT_BYTES) {
@@ -83,7 +89,8 @@ final class ServingLeader {
                 .thenComposeAsync(
                         response -> response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED
                                 ? CompletableFuture.completedFuture(response)
-                                : waitUntilAcknowledgeable(request, response.getVersion()).thenApply(_ -> response),
+                                : waitUntilAcknowledgeable(request, response.getVersion())
+                                        .thenApply(_ -> response),
                         scheduler);
     }
 
@@ -130,7 +137,8 @@ final class ServingLeader {
 
     /** Returns the witnesses for which request would wait in vain. */
     private List<String> findBlockingWitnesses(CommitRequest request) {
-        return !isDurabilityRequired(request) || (!request.getSync() && runtime.log().areAllReplicasResponsive())
+        return !isDurabilityRequired(request)
+                        || (!request.getSync() && runtime.log().areAllReplicasResponsive())
                 ? List.of()
                 : syncTracker.findBlockingWitnesses(runtime.store().getState());
     }
@@ -150,10 +158,12 @@ final class ServingLeader {
             return CompletableFuture.failedFuture(createStoppedError());
         }
         // Removals must be able to succeed one after another until they restore a majority.
-        if (!isDurabilityRequired(request) || (!findBlockingWitnesses(request).isEmpty() && changesLifecycles(request))) {
+        if (!isDurabilityRequired(request)
+                || (!findBlockingWitnesses(request).isEmpty() && changesLifecycles(request))) {
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Void> acknowledgeable = syncTracker.waitUntilVisible(version).copy();
+        CompletableFuture<Void> acknowledgeable =
+                syncTracker.waitUntilVisible(version).copy();
         if (!request.getSync() && runtime.log().areAllReplicasResponsive()) {
             runtime.log().awaitFullReplication().thenRun(() -> acknowledgeable.complete(null));
         }

@@ -1,17 +1,15 @@
 package io.nyala.catalog.service;
 
-import java.util.LinkedHashMap;
-import java.util.Set;
-import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.proto.WorkerReport;
-import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +80,8 @@ final class WorkerRegistry {
         Map<String, WorkerReport> reports = new LinkedHashMap<>();
         Set<String> ignoredNames = getAbandonedNames();
         getConnectedWorkers()
-                .filter(worker -> worker.report().getAnnouncementId() == announcementId && !ignoredNames.contains(worker.getName()))
+                .filter(worker -> worker.report().getAnnouncementId() == announcementId
+                        && !ignoredNames.contains(worker.getName()))
                 .forEach(worker -> reports.put(worker.getName(), worker.report()));
         return reports;
     }

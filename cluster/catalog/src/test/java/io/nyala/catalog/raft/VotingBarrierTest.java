@@ -31,15 +31,20 @@ class VotingBarrierTest {
         barrier.recordStatuses(OLD_ENTRY, BOTH_PEERS, false, _ -> false, UNUSED_TERM);
         assertThat(barrier.mayFollow(5)).as("a deposed leader").isFalse();
         assertThat(barrier.mayFollow(6)).isTrue();
-        assertThat(barrier.mayVote(false, 6, NEW_ENTRY)).as("a term in which it may have voted").isFalse();
-        assertThat(barrier.mayVote(false, 7, OLD_ENTRY)).as("a log that lacks what it may have acknowledged").isFalse();
+        assertThat(barrier.mayVote(false, 6, NEW_ENTRY))
+                .as("a term in which it may have voted")
+                .isFalse();
+        assertThat(barrier.mayVote(false, 7, OLD_ENTRY))
+                .as("a log that lacks what it may have acknowledged")
+                .isFalse();
         assertThat(barrier.mayVote(false, 7, NEW_ENTRY)).isTrue();
         assertThat(barrier.isCaughtUp()).isFalse();
     }
 
     @Test
     void majorityWithEvidenceMovesToUnusedTerm() {
-        barrier.recordStatuses(OLD_ENTRY, ONE_PEER, false, states -> states.get("c") == RecoveryState.SILENT, UNUSED_TERM);
+        barrier.recordStatuses(
+                OLD_ENTRY, ONE_PEER, false, states -> states.get("c") == RecoveryState.SILENT, UNUSED_TERM);
         assertThat(barrier.mayVote(false, 3, OLD_ENTRY)).isFalse();
         assertThat(barrier.mayVote(false, UNUSED_TERM + 1, OLD_ENTRY)).isTrue();
         assertThat(barrier.isCaughtUp()).isFalse();
@@ -50,7 +55,9 @@ class VotingBarrierTest {
         barrier.recordStatuses(OLD_ENTRY, BOTH_PEERS, true, _ -> false, UNUSED_TERM);
         assertThat(barrier.mayVote(false, UNUSED_TERM + 1, OLD_ENTRY)).isFalse();
         barrier.recordStatuses(OLD_ENTRY, BOTH_PEERS, true, _ -> true, UNUSED_TERM);
-        assertThat(barrier.mayVote(false, 7, OLD_ENTRY)).as("a term that the absent log may have used").isFalse();
+        assertThat(barrier.mayVote(false, 7, OLD_ENTRY))
+                .as("a term that the absent log may have used")
+                .isFalse();
         assertThat(barrier.mayVote(false, UNUSED_TERM + 1, OLD_ENTRY)).isTrue();
     }
 
@@ -60,7 +67,10 @@ class VotingBarrierTest {
         assertThat(barrier.isCaughtUp()).isFalse();
         TermIndex leaderEntry = TermIndex.valueOf(7, 32);
         Map<String, ReplicaStatus> statuses = Map.of(
-                "b", createStatus(2, OLD_ENTRY), "c", createStatus(7, leaderEntry).toBuilder().setServing(true).build());
+                "b",
+                createStatus(2, OLD_ENTRY),
+                "c",
+                createStatus(7, leaderEntry).toBuilder().setServing(true).build());
         barrier.recordStatuses(NEW_ENTRY, statuses, false, _ -> false, UNUSED_TERM);
         assertThat(barrier.isCaughtUp()).isFalse();
         barrier.recordStatuses(leaderEntry, statuses, false, _ -> false, UNUSED_TERM);

@@ -73,7 +73,8 @@ final class FenceRound {
         getWitnesses(state).names().forEach(this::pollWitness);
         getWitnesses(state).previousNames().forEach(this::pollWitness);
         if (!pendingNames.isEmpty()
-                && polledNames.size() - pendingNames.size() < WitnessSet.getReadQuorum(getWitnesses(state).names())) {
+                && polledNames.size() - pendingNames.size()
+                        < WitnessSet.getReadQuorum(getWitnesses(state).names())) {
             return;
         }
         Predicate<LogPosition> isContained = position -> Histories.containsPosition(state, position);
@@ -93,12 +94,14 @@ final class FenceRound {
         boolean maySucceed = findAwaitedNodes(state, isReachable, pendingNames).isEmpty();
         // If this set cannot suffice, the state of a witness that is ahead may name another one.
         if (highestName != null
-                && (!maySucceed || findAwaitedNodes(state, isReachable, Set.of()).isEmpty())) {
+                && (!maySucceed
+                        || findAwaitedNodes(state, isReachable, Set.of()).isEmpty())) {
             catchUp(highestName);
         } else if (!maySucceed) {
             readCatalog();
             if (catalogReadFailed && pendingNames.isEmpty()) {
-                result.completeExceptionally(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the fence has no evidence"));
+                result.completeExceptionally(
+                        new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the fence has no evidence"));
             }
         }
     }
@@ -134,11 +137,13 @@ final class FenceRound {
         if (silentNames.isEmpty() && !replies.isEmpty() && !rules.contains(FenceRule.FENCE_COUNTS_SILENT_REPLICAS)) {
             return List.of();
         }
-        List<String> awaitedNames = RecoveryRule.findAwaitedNodes(environment.getReplicaStates(), witnesses, witnessStates);
+        List<String> awaitedNames =
+                RecoveryRule.findAwaitedNodes(environment.getReplicaStates(), witnesses, witnessStates);
         // Witnesses that were all paused may all have been removed meanwhile, and then hold no later commit.
         boolean allWerePaused = witnesses.names().stream()
                 .allMatch(name -> silentNames.contains(name)
-                        || replies.getOrDefault(name, WitnessReply.getDefaultInstance()).getPaused());
+                        || replies.getOrDefault(name, WitnessReply.getDefaultInstance())
+                                .getPaused());
         return awaitedNames.isEmpty() && allWerePaused ? silentNames : awaitedNames;
     }
 

@@ -1,6 +1,5 @@
 package io.nyala.metadata.fence;
 
-import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each query a snapshot with every sync commit that was acknowledged before the query arrived. A sync commit is
@@ -38,7 +38,8 @@ public final class VisibilityFence {
         final CompletableFuture<MetadataSnapshot> result = new CompletableFuture<>();
         int failedRoundCount;
 
-        @Nullable FenceRound lastRound;
+        @Nullable
+        FenceRound lastRound;
 
         Request(long minVersion, boolean allowStale) {
             this.minVersion = minVersion;
@@ -171,7 +172,11 @@ public final class VisibilityFence {
                                         .formatted(state.getVersion(), request.minVersion))
                         : new NyalaException(
                                         SqlState.CANNOT_CONNECT_NOW,
-describeWait(request.lastRound == null ? awaitedNames : request.lastRound.listAwaitedNodes()))
-                                .withHint("Start those nodes; catalog replicas are named by address. SET allow_stale_reads = on reads the last known metadata."));
+                                        describeWait(
+                                                request.lastRound == null
+                                                        ? awaitedNames
+                                                        : request.lastRound.listAwaitedNodes()))
+                                .withHint(
+                                        "Start those nodes; catalog replicas are named by address. SET allow_stale_reads = on reads the last known metadata."));
     }
 }

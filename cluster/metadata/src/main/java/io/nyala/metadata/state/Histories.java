@@ -38,9 +38,11 @@ public final class Histories {
         if (lastCommitId.isEmpty()) {
             return true;
         }
-        long previousVersion = other.findCommitVersion(lastCommitId.getAsLong(), 0).orElseThrow() - 1;
+        long previousVersion =
+                other.findCommitVersion(lastCommitId.getAsLong(), 0).orElseThrow() - 1;
         return state.remembersCommitsAfter(previousVersion)
-                ? state.findCommitVersion(lastCommitId.getAsLong(), previousVersion).isPresent()
+                ? state.findCommitVersion(lastCommitId.getAsLong(), previousVersion)
+                        .isPresent()
                 : containsPosition(state, other.getPosition());
     }
 }

@@ -1,12 +1,12 @@
 package io.nyala.metadata.store;
 
-import java.util.Optional;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A worker's persistent copy of the metadata. Except for storeBlobs, calls come from one thread at a time. */

@@ -1,17 +1,15 @@
 package io.nyala.metadata.worker;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import io.nyala.rpc.ConnectionClosedException;
-import io.nyala.metadata.proto.RecoveryStatus;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.proto.LeaderAnnouncement;
 import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
@@ -24,9 +22,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,8 @@ final class CatalogLink implements AutoCloseable {
 
         LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
 
-        @Nullable ConnectionClosedException lastFailure;
+        @Nullable
+        ConnectionClosedException lastFailure;
 
         Endpoint(NodeAddress address) {
             this.address = address;
@@ -70,7 +71,11 @@ final class CatalogLink implements AutoCloseable {
     }
 
     /** @param recoveryListener is called before the first report to a leader that verifies its log */
-    CatalogLink(RpcTransport transport, List<NodeAddress> addresses, Supplier<WorkerReport.Builder> reportSource, Runnable recoveryListener) {
+    CatalogLink(
+            RpcTransport transport,
+            List<NodeAddress> addresses,
+            Supplier<WorkerReport.Builder> reportSource,
+            Runnable recoveryListener) {
         this.recoveryListener = recoveryListener;
         this.transport = transport;
         this.scheduler = transport.getScheduler();
@@ -121,7 +126,9 @@ final class CatalogLink implements AutoCloseable {
                 .flatMap(endpoint -> Stream.ofNullable(endpoint.lastFailure))
                 .filter(failure -> failure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER)
                 .toList();
-        return refusals.size() > endpoints.size() / 2 ? Optional.of(refusals.getFirst().getMessage()) : Optional.empty();
+        return refusals.size() > endpoints.size() / 2
+                ? Optional.of(refusals.getFirst().getMessage())
+                : Optional.empty();
     }
 
     private boolean mayReachLeader() {
@@ -149,8 +156,7 @@ final class CatalogLink implements AutoCloseable {
                             READ_TIMEOUT);
         }
         if (!mayReachLeader()) {
-            return CompletableFuture.failedFuture(
-                    new NyalaException(SqlState.CANNOT_CONNECT_NOW, describeOutage()));
+            return CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, describeOutage()));
         }
         CompletableFuture<Void> delay = new CompletableFuture<>();
         scheduler.schedule(Duration.ofMillis(50), () -> delay.complete(null));
@@ -172,7 +178,7 @@ final class CatalogLink implements AutoCloseable {
         sendReport(endpoint);
         Registration watch = connection.watch();
         connection.addCloseListener(failure -> {
-endpoint.lastFailure = failure;
+            endpoint.lastFailure = failure;
             watch.close();
             endpoint.connection = null;
             endpoint.announcement = LeaderAnnouncement.getDefaultInstance();
@@ -189,7 +195,7 @@ endpoint.lastFailure = failure;
                     reportSource
                             .get()
                             .setAnnouncementId(endpoint.announcement.getAnnouncementId())
-.setReportRound(endpoint.announcement.getReportRound())
+                            .setReportRound(endpoint.announcement.getReportRound())
                             .build());
         }
     }
@@ -216,7 +222,8 @@ endpoint.lastFailure = failure;
         recoveryStatus = endpoints.stream()
                 .map(endpoint -> endpoint.announcement)
                 .max(Comparator.comparingLong(LeaderAnnouncement::getTerm)
-                        .thenComparing(announcement -> announcement.getRecovery().getReason()))
+                        .thenComparing(
+                                announcement -> announcement.getRecovery().getReason()))
                 .orElse(LeaderAnnouncement.getDefaultInstance())
                 .getRecovery();
         Leader newLeader = endpoints.stream()

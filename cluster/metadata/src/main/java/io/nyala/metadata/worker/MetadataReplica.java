@@ -1,25 +1,23 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.common.SqlState;
-import io.nyala.common.NyalaException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import io.nyala.metadata.fence.FenceRule;
-import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.ClusterIdentity;
-import io.nyala.metadata.state.Histories;
 import com.google.protobuf.ByteString;
 import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.SkippedDeletions;
 import io.nyala.metadata.state.WitnessSet;
 import io.nyala.metadata.store.ReplicaStorage;
+import io.nyala.rpc.ClusterIdentity;
+import io.nyala.rpc.RpcTransport;
 import io.nyala.topic.TopicLog;
 import io.nyala.topic.TopicSnapshot;
 import io.nyala.topic.TopicSource;
@@ -28,6 +26,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -169,9 +169,11 @@ final class MetadataReplica implements TopicSource {
             replaceState(catalogState);
             return;
         }
-        String reason = ("the metadata has forked: version %d of this worker has commits that the catalog's history, now at"
-                + " version %d, lacks. The worker keeps its metadata and data files, and serves nothing until an operator"
-                + " chooses a history (see Forks in docs/recovery.md)").formatted(state.getVersion(), catalogState.getVersion());
+        String reason =
+                ("the metadata has forked: version %d of this worker has commits that the catalog's history, now at"
+                                + " version %d, lacks. The worker keeps its metadata and data files, and serves nothing until an operator"
+                                + " chooses a history (see Forks in docs/recovery.md)")
+                        .formatted(state.getVersion(), catalogState.getVersion());
         try {
             storage.syncLog();
             storage.writeMarker(ReplicaStorage.Marker.FORKED, reason);

@@ -1,8 +1,5 @@
 package io.nyala.metadata.worker;
 
-import org.jspecify.annotations.Nullable;
-import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.Histories;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -16,6 +13,8 @@ import io.nyala.metadata.protocol.BlobClient;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.Delta;
+import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +86,8 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
      * @param positionBeforeRead if position is a linearizable read of the catalog, the replica's position before that
      *     read; otherwise null. Only such a read proves that a contradicting replica is the one that has forked.
      */
-    CompletableFuture<Void> catchUp(NodeAddress source, LogPosition position, @Nullable LogPosition positionBeforeRead) {
+    CompletableFuture<Void> catchUp(
+            NodeAddress source, LogPosition position, @Nullable LogPosition positionBeforeRead) {
         // Deltas that have already arrived are ahead of this task on the apply executor.
         return CompletableFuture.supplyAsync(() -> isBehind(position), runtime.applyExecutor())
                 .thenCompose(behind -> behind
@@ -102,8 +103,10 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                     return unreachable
                             ? CompletableFuture.failedFuture(error)
                             : copyState(source)
-        .thenAcceptAsync(copy -> resolveFork(copy, position, positionBeforeRead), runtime.applyExecutor())
-        .thenRun(() -> checkReached(position));
+                                    .thenAcceptAsync(
+                                            copy -> resolveFork(copy, position, positionBeforeRead),
+                                            runtime.applyExecutor())
+                                    .thenRun(() -> checkReached(position));
                 });
     }
 
@@ -157,7 +160,8 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     /** A replica that has entered another epoch since the read may be following a later leader. */
     private void resolveFork(MetadataState copy, LogPosition position, @Nullable LogPosition positionBeforeRead) {
         if (positionBeforeRead != null
-                && positionBeforeRead.getEpochId() == replica.getState().getLineage().getEpochId()
+                && positionBeforeRead.getEpochId()
+                        == replica.getState().getLineage().getEpochId()
                 && isBehind(position)
                 && Histories.containsPosition(copy, position)) {
             replica.leaveFork(copy);
@@ -177,12 +181,14 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
         if (runningCopy.isDone()) {
             runningCopy = new BlobClient(transport, source, runtime.backgroundExecutor())
                     .fetchState(replica.getState(), this::storeBlobs)
-                    .thenApplyAsync(copy -> {
-    if (replica.advanceTo(copy)) {
-        subscriber.resubscribe();
-    }
-    return copy;
-}, runtime.applyExecutor());
+                    .thenApplyAsync(
+                            copy -> {
+                                if (replica.advanceTo(copy)) {
+                                    subscriber.resubscribe();
+                                }
+                                return copy;
+                            },
+                            runtime.applyExecutor());
         }
         return runningCopy;
     }

@@ -1,9 +1,5 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.metadata.FeatureLevel;
-import io.nyala.metadata.proto.RecoveryStatus;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -13,6 +9,7 @@ import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
@@ -21,6 +18,7 @@ import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.VisibilityFence;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.ChangeWriter;
@@ -51,6 +49,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The entry class of this module on a worker: the replica, the visibility fence and the commit client. */
 public final class WorkerMetadataService implements MetadataService, AutoCloseable {
@@ -135,7 +135,8 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     @Override
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
         return replica.haltReason.isDone()
-                ? CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, replica.haltReason.join()))
+                ? CompletableFuture.failedFuture(
+                        new NyalaException(SqlState.CANNOT_CONNECT_NOW, replica.haltReason.join()))
                 : fence.getFencedSnapshot(minVersion, allowStale);
     }
 
@@ -283,7 +284,8 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     /** Passes the fence after a pause, and while no leader serves, after a restart or a failed read. */
     private void verifyState() {
-        boolean isUnverified = !isCatalogReachable() && (!isCaughtUp() || !fence.getAwaitedNames().isEmpty());
+        boolean isUnverified = !isCatalogReachable()
+                && (!isCaughtUp() || !fence.getAwaitedNames().isEmpty());
         if (!(status.wasPaused() || isUnverified) || !runningVerification.isDone() || replica.haltReason.isDone()) {
             return;
         }
@@ -293,8 +295,9 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 status.markCaughtUp();
                 status.markPausesVerified(pauseCount);
             } else if (!isCaughtUp()) {
-                link.findClusterMismatch().ifPresent(mismatch -> replica.haltReason.complete(
-    "the catalog refuses this worker: " + mismatch + ". Start the worker with its own or an empty data directory"));
+                link.findClusterMismatch()
+                        .ifPresent(mismatch -> replica.haltReason.complete("the catalog refuses this worker: "
+                                + mismatch + ". Start the worker with its own or an empty data directory"));
             }
             String reason = getRecoveryStatus().getReason();
             if (!reason.isEmpty() && !reason.equals(loggedWaitReason)) {

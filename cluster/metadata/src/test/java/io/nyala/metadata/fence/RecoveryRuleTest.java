@@ -37,14 +37,19 @@ class RecoveryRuleTest {
     @Test
     void agreesWithAnEnumerationOfAllSetsOfHolders() {
         for (String replicas : Stream.concat(listGroups(1), listGroups(3)).toList()) {
-            IntStream.rangeClosed(0, 5).boxed().flatMap(RecoveryRuleTest::listGroups).forEach(witnesses -> {
-                boolean hasEvidence = listMajorities(replicas)
-                        .flatMap(first -> listMajorities(witnesses).map(first::concat))
-                        .allMatch(holders -> holders.contains("C")
-                                || holders.replaceAll("[^R]", "").length() >= 3
-                                || !holders.contains("S"));
-                assertThat(findAwaitedNodes(replicas, witnesses).isEmpty()).as("%s %s", replicas, witnesses).isEqualTo(hasEvidence);
-            });
+            IntStream.rangeClosed(0, 5)
+                    .boxed()
+                    .flatMap(RecoveryRuleTest::listGroups)
+                    .forEach(witnesses -> {
+                        boolean hasEvidence = listMajorities(replicas)
+                                .flatMap(first -> listMajorities(witnesses).map(first::concat))
+                                .allMatch(holders -> holders.contains("C")
+                                        || holders.replaceAll("[^R]", "").length() >= 3
+                                        || !holders.contains("S"));
+                        assertThat(findAwaitedNodes(replicas, witnesses).isEmpty())
+                                .as("%s %s", replicas, witnesses)
+                                .isEqualTo(hasEvidence);
+                    });
         }
     }
 
@@ -68,14 +73,17 @@ class RecoveryRuleTest {
 
     private static Map<String, RecoveryState> nameStates(String prefix, String group) {
         Map<String, RecoveryState> states = new LinkedHashMap<>();
-        group.chars().forEach(letter -> states.put(prefix + states.size(), RecoveryState.values()[STATE_LETTERS.indexOf(letter)]));
+        group.chars()
+                .forEach(letter ->
+                        states.put(prefix + states.size(), RecoveryState.values()[STATE_LETTERS.indexOf(letter)]));
         return states;
     }
 
     private static Stream<String> listGroups(int size) {
         return size == 0
                 ? Stream.of("")
-                : listGroups(size - 1).flatMap(group -> STATE_LETTERS.chars().mapToObj(letter -> group + (char) letter));
+                : listGroups(size - 1)
+                        .flatMap(group -> STATE_LETTERS.chars().mapToObj(letter -> group + (char) letter));
     }
 
     private static Stream<String> listMajorities(String group) {

@@ -86,7 +86,10 @@ public final class ClusterLauncher {
                         || (health.path("role").asString().equals(NodeRole.CATALOG.getLabel())
                                 && health.has("available_workers")));
         for (NodeSpec node : nodes) {
-            findHealth(node).filter(ClusterLauncher::isHalted).ifPresent(health -> System.err.println("warning: node " + node.name() + " " + describeHalt(health)));
+            findHealth(node)
+                    .filter(ClusterLauncher::isHalted)
+                    .ifPresent(
+                            health -> System.err.println("warning: node " + node.name() + " " + describeHalt(health)));
         }
     }
 
@@ -197,10 +200,13 @@ public final class ClusterLauncher {
                     }
                 }
                 Optional<JsonNode> health = findHealth(node);
-                if (health.filter(readiness.negate()).filter(ClusterLauncher::isHalted).isPresent()) {
+                if (health.filter(readiness.negate())
+                        .filter(ClusterLauncher::isHalted)
+                        .isPresent()) {
                     throw new NodeProcess(directory, node).createStartError(describeHalt(health.get()));
                 }
-                return isRemoved(processes.get(node)) || health.filter(readiness).isPresent();
+                return isRemoved(processes.get(node))
+                        || health.filter(readiness).isPresent();
             });
             if (!ready) {
                 throw new NodeProcess(directory, node)

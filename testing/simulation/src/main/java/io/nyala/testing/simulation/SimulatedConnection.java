@@ -1,6 +1,5 @@
 package io.nyala.testing.simulation;
 
-import io.nyala.rpc.ProtocolRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,6 +12,7 @@ import io.nyala.rpc.ConnectionClosedException.Reason;
 import io.nyala.rpc.ConnectionPool;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.NodeIdentity;
+import io.nyala.rpc.ProtocolRange;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.SilenceTimer;

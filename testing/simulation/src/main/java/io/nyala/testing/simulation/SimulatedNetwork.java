@@ -88,8 +88,13 @@ public final class SimulatedNetwork {
         String senderName = sender.getLocalIdentity().name();
         String receiverName = receiver.getLocalIdentity().name();
         if (partitions.stream().noneMatch(partition -> partition.test(senderName, receiverName))
-                && sender.getClusterIdentity().checkPeer(receiverName, receiver.getClusterIdentity().getId()) == null) {
-            simulator.schedule(simulator.chooseDuration(maxDelay).plusNanos(MIN_DELAY_NANOS), () -> receiver.runTask(delivery));
+                && sender.getClusterIdentity()
+                                .checkPeer(
+                                        receiverName,
+                                        receiver.getClusterIdentity().getId())
+                        == null) {
+            simulator.schedule(
+                    simulator.chooseDuration(maxDelay).plusNanos(MIN_DELAY_NANOS), () -> receiver.runTask(delivery));
         }
     }
 

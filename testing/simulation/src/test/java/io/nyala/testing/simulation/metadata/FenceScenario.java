@@ -199,9 +199,14 @@ final class FenceScenario {
         catalog.names.forEach(name -> cluster.network.getProcess(name).killProcess());
         if (diskRecovered.getAsBoolean() && random.nextBoolean()) {
             boolean isEmptied = random.nextInt(4) == 0;
-            int keptCount = Math.max(0, catalog.disks.get(catalog.names.getFirst()).entries.size() - random.nextInt(30));
+            int keptCount = Math.max(
+                    0, catalog.disks.get(catalog.names.getFirst()).entries.size() - random.nextInt(30));
             catalog.disks.replaceAll((_, disk) -> isEmptied ? new CatalogDisk() : disk.copy());
-            catalog.disks.values().forEach(disk -> disk.entries.subList(Math.min(keptCount, disk.entries.size()), disk.entries.size()).clear());
+            catalog.disks
+                    .values()
+                    .forEach(disk -> disk.entries
+                            .subList(Math.min(keptCount, disk.entries.size()), disk.entries.size())
+                            .clear());
             diskRecovered = () -> catalog.findLeader().isPresent();
         }
         endLater(() -> {

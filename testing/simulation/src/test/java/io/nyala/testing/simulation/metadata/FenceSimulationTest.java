@@ -42,7 +42,13 @@ class FenceSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"MAJORITY_APPLIES_COMMIT", "OLD_SET_CONFIRMS_CHANGE", "REPEAT_POLL_ON_NEW_SET", "CATCH_UP_AFTER_RESTART"})
+    @EnumSource(
+            names = {
+                "MAJORITY_APPLIES_COMMIT",
+                "OLD_SET_CONFIRMS_CHANGE",
+                "REPEAT_POLL_ON_NEW_SET",
+                "CATCH_UP_AFTER_RESTART"
+            })
     void staleReadIsFoundWithoutRule(FenceRule disabledRule) {
         Set<FenceRule> rules = EnumSet.complementOf(EnumSet.of(disabledRule));
 
@@ -136,7 +142,8 @@ class FenceSimulationTest {
         // Both services fail; then one worker restarts, or all of them if three restarted witnesses are a majority.
         cluster.catalog.names.forEach(name -> cluster.network.getProcess(name).killProcess());
         cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
-        (seed % 2 == 0 && workerCount > 3 ? cluster.getWorkerNames() : List.of("worker-1")).forEach(cluster::startWorker);
+        (seed % 2 == 0 && workerCount > 3 ? cluster.getWorkerNames() : List.of("worker-1"))
+                .forEach(cluster::startWorker);
         workload.resetSessions();
         int failedBeforeOutage = workload.failedReadCount;
         IntStream.range(0, 200).forEach(_ -> scenario.runClientStep(false));

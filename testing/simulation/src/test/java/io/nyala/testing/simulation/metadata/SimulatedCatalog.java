@@ -34,7 +34,9 @@ final class SimulatedCatalog {
     SimulatedCatalog(SimulatedNetwork network, int replicaCount, Set<FenceRule> rules) {
         this.network = network;
         this.rules = rules;
-        names = IntStream.range(0, replicaCount).mapToObj(index -> "catalog-" + index).toList();
+        names = IntStream.range(0, replicaCount)
+                .mapToObj(index -> "catalog-" + index)
+                .toList();
         addresses = names.stream().map(SimulatedNetwork::getAddress).toList();
         MetadataEditor editor = new MetadataEditor(MetadataState.INITIAL);
         MetadataState.createBootstrapChanges("admin", null).forEach(editor::applyChange);
@@ -51,7 +53,8 @@ final class SimulatedCatalog {
 
     /** Starts or restarts the replica's process. */
     void startReplica(String name) {
-        CatalogConfig config = new CatalogConfig(Path.of("unused"), addresses, DELETION_GRACE_PERIOD, Duration.ofHours(1), 1);
+        CatalogConfig config =
+                new CatalogConfig(Path.of("unused"), addresses, DELETION_GRACE_PERIOD, Duration.ofHours(1), 1);
         replicas.put(name, new SimulatedRaft(this, network.startProcess(name), disks.get(name), config, rules));
     }
 
@@ -62,7 +65,8 @@ final class SimulatedCatalog {
     /** Returns the running replica that serves in the highest term. */
     Optional<SimulatedRaft> findLeader() {
         return replicas.values().stream()
-                .filter(replica -> replica.process.isRunning() && replica.service.isServing() && replica.getLeaderTerm() != 0)
+                .filter(replica ->
+                        replica.process.isRunning() && replica.service.isServing() && replica.getLeaderTerm() != 0)
                 .max(Comparator.comparingLong(SimulatedRaft::getLeaderTerm));
     }
 

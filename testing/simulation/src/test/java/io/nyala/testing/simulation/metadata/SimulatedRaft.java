@@ -85,7 +85,12 @@ final class SimulatedRaft implements ReplicatedLog {
 
     private record VoteReply(long term, boolean granted) {}
 
-    SimulatedRaft(SimulatedCatalog catalog, SimulatedTransport process, CatalogDisk disk, CatalogConfig config, Set<FenceRule> rules) {
+    SimulatedRaft(
+            SimulatedCatalog catalog,
+            SimulatedTransport process,
+            CatalogDisk disk,
+            CatalogConfig config,
+            Set<FenceRule> rules) {
         this.catalog = catalog;
         this.simulator = catalog.network.getSimulator();
         this.process = process;
@@ -94,7 +99,8 @@ final class SimulatedRaft implements ReplicatedLog {
         peerNames = catalog.names.stream().filter(other -> !other.equals(name)).toList();
         barrier = createBarrier(RecoveryState.fromAnswer(false, disk.incomplete));
         process.getClusterIdentity().setId(disk.clusterId);
-        process.getClusterIdentity().addListener(() -> disk.clusterId = process.getClusterIdentity().getId());
+        process.getClusterIdentity()
+                .addListener(() -> disk.clusterId = process.getClusterIdentity().getId());
         service = new CatalogService(
                 config, new CatalogRuntime(process, store, this, process, disk.seed, simulator.getRandom(), rules));
         process.scheduleRepeating(TICK_INTERVAL, this::handleTick);
@@ -196,7 +202,10 @@ final class SimulatedRaft implements ReplicatedLog {
         Map<String, ReplicaStatus> statuses = new TreeMap<>();
         peerStatuses = statuses;
         callPeers(
-                peer -> peer.barrier.createStatus(peer.disk.term, peer.disk.getLastEntry(), peer.service.isServing() && peer.leading).build(),
+                peer -> peer.barrier
+                        .createStatus(
+                                peer.disk.term, peer.disk.getLastEntry(), peer.service.isServing() && peer.leading)
+                        .build(),
                 (peerName, status) -> {
                     if (statuses == peerStatuses) {
                         statuses.put(formatAddress(peerName), status);
@@ -222,7 +231,11 @@ final class SimulatedRaft implements ReplicatedLog {
         Set<String> voters = new HashSet<>();
         BiConsumer<String, VoteReply> voteCounter = (voter, reply) -> {
             observeTerm(reply.term());
-            if (reply.granted() && disk.term == termAtStart && voters.add(voter) && voters.size() == catalog.names.size() / 2 + 1 && !hasLeader()) {
+            if (reply.granted()
+                    && disk.term == termAtStart
+                    && voters.add(voter)
+                    && voters.size() == catalog.names.size() / 2 + 1
+                    && !hasLeader()) {
                 if (preVote) {
                     requestVotes(false);
                 } else {
@@ -243,7 +256,8 @@ final class SimulatedRaft implements ReplicatedLog {
             return new VoteReply(disk.term, isCurrent && !hasLeader());
         }
         observeTerm(term);
-        boolean granted = term == disk.term && isCurrent && (disk.votedFor.isEmpty() || disk.votedFor.equals(candidate));
+        boolean granted =
+                term == disk.term && isCurrent && (disk.votedFor.isEmpty() || disk.votedFor.equals(candidate));
         if (granted) {
             disk.votedFor = candidate;
             resetElectionTimer();
@@ -295,20 +309,24 @@ final class SimulatedRaft implements ReplicatedLog {
         long previousTerm = disk.getTermBefore(previousCount);
         List<CatalogDisk.Entry> entries = List.copyOf(disk.entries.subList(previousCount, disk.entries.size()));
         int commitCount = appliedCount;
-        catalog.callReplica(this, peerName, peer -> peer.handleAppend(term, previousCount, previousTerm, entries, commitCount), reply -> {
-            observeTerm(reply.term());
-            if (followers.get(peerName) != follower) {
-                return;
-            }
-            follower.answerTick = tick;
-            follower.answeredSendCount = Math.max(follower.answeredSendCount, sendNumber);
-            follower.nextCount = reply.matchCount();
-            follower.matchCount = reply.accepted() ? Math.max(follower.matchCount, reply.matchCount()) : 0;
-            if (!reply.accepted()) {
-                sendEntries(peerName);
-            }
-            advanceCommit();
-        });
+        catalog.callReplica(
+                this,
+                peerName,
+                peer -> peer.handleAppend(term, previousCount, previousTerm, entries, commitCount),
+                reply -> {
+                    observeTerm(reply.term());
+                    if (followers.get(peerName) != follower) {
+                        return;
+                    }
+                    follower.answerTick = tick;
+                    follower.answeredSendCount = Math.max(follower.answeredSendCount, sendNumber);
+                    follower.nextCount = reply.matchCount();
+                    follower.matchCount = reply.accepted() ? Math.max(follower.matchCount, reply.matchCount()) : 0;
+                    if (!reply.accepted()) {
+                        sendEntries(peerName);
+                    }
+                    advanceCommit();
+                });
     }
 
     private @Nullable AppendReply handleAppend(
@@ -328,7 +346,9 @@ final class SimulatedRaft implements ReplicatedLog {
         int index = previousCount;
         for (CatalogDisk.Entry entry : entries) {
             if (index < disk.entries.size() && disk.entries.get(index).term() != entry.term()) {
-                if (index < appliedCount || VotingBarrier.isAcrossTermJump(disk.entries.get(index).term(), entry.term())) {
+                if (index < appliedCount
+                        || VotingBarrier.isAcrossTermJump(
+                                disk.entries.get(index).term(), entry.term())) {
                     setLogAside();
                     return null;
                 }
@@ -363,7 +383,9 @@ final class SimulatedRaft implements ReplicatedLog {
                 service.checkLeadership();
             }
         }
-        List<Waiter> released = waiters.stream().filter(waiter -> waiter.condition().getAsBoolean()).toList();
+        List<Waiter> released = waiters.stream()
+                .filter(waiter -> waiter.condition().getAsBoolean())
+                .toList();
         waiters.removeAll(released);
         released.forEach(waiter -> process.execute(() -> waiter.future().complete(null)));
     }
@@ -373,7 +395,8 @@ final class SimulatedRaft implements ReplicatedLog {
             CatalogEntry content = disk.entries.get(appliedCount++).content();
             CompletableFuture<CommitResponse> pending = pendingAppends.remove(appliedCount);
             try {
-                CommitResponse response = content == null ? CommitResponse.getDefaultInstance() : store.applyEntry(content);
+                CommitResponse response =
+                        content == null ? CommitResponse.getDefaultInstance() : store.applyEntry(content);
                 if (pending != null) {
                     process.execute(() -> answerAppend(pending, response));
                 }
@@ -385,7 +408,8 @@ final class SimulatedRaft implements ReplicatedLog {
 
     private void answerAppend(CompletableFuture<CommitResponse> pending, CommitResponse response) {
         if (simulator.getRandom().nextInt(50) == 0) {
-            pending.completeExceptionally(new NyalaException(SqlState.CONNECTION_FAILURE, "the answer of the log was lost"));
+            pending.completeExceptionally(
+                    new NyalaException(SqlState.CONNECTION_FAILURE, "the answer of the log was lost"));
         } else {
             pending.complete(response);
         }
@@ -406,7 +430,8 @@ final class SimulatedRaft implements ReplicatedLog {
     }
 
     private <T> void callPeers(Function<SimulatedRaft, @Nullable T> handler, BiConsumer<String, T> listener) {
-        peerNames.forEach(peerName -> catalog.callReplica(this, peerName, handler, reply -> listener.accept(peerName, reply)));
+        peerNames.forEach(
+                peerName -> catalog.callReplica(this, peerName, handler, reply -> listener.accept(peerName, reply)));
     }
 
     private static NyalaException createLeadershipError() {
