@@ -51,7 +51,7 @@ public final class PostgresServer implements AutoCloseable {
                 "--locale=C.UTF-8",
                 "--no-sync");
         String options = "-p " + port + " -h 127.0.0.1 -k '' -F -c jit=off -c max_parallel_workers_per_gather=0"
-                + " -c log_min_messages=panic";
+                + " -c autovacuum=off -c log_min_messages=panic";
         runProgram("pg_ctl", "start", "-D", "data", "-l", "server.log", "-o", options);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }

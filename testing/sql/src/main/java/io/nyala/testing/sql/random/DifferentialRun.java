@@ -1,5 +1,7 @@
 package io.nyala.testing.sql.random;
 
+import java.util.regex.Pattern;
+import java.util.regex.MatchResult;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.testing.sql.OutcomeComparison;
@@ -32,7 +34,19 @@ public final class DifferentialRun {
             OptionalRule.SIMPLIFY_SUBQUERIES,
             OptionalRule.REORDER_JOINS);
 
-    private final Connection nyala;
+    /** Three of them change their offset near a generated timestamp. */
+private static final List<String> TIME_ZONES = List.of("UTC", "America/New_York", "Europe/Berlin", "Asia/Tokyo", "Asia/Kathmandu", "America/Havana");
+
+private static final Pattern INTEGER_LITERAL = Pattern.compile("(?<![\\w)])\\(-?\\d\\)");
+
+/**
+ * A way to run a query.
+ *
+ * @param setup statements that define a view or a prepared statement, and set the time zone
+ */
+private record Invocation(List<String> setup, String sql, boolean isOrdered) {}
+
+private final Connection nyala;
     private final Connection postgres;
     private final long schemaSeed;
 
@@ -52,7 +66,8 @@ public final class DifferentialRun {
         int outOfMemoryCount = 0;
         for (long seed = schemaSeed << 32; comparedCount < queryCount; seed++) {
             QueryGenerator.GeneratedQuery query = new QueryGenerator(schema, seed).generateStatement();
-            QueryOutcome expected = QueryOutcome.executeStatement(postgres, query.sql());
+            Invocation invocation = chooseInvocation(new Choices(-seed), query);
+QueryOutcome expected = executeInvocation(postgres, invocation);
             if (expected.isError()) {
                 // For example, PostgreSQL refuses a FULL JOIN without an equality, and times out on a huge join.
                 if (postgres.isClosed()) {
@@ -64,13 +79,12 @@ public final class DifferentialRun {
             nonEmptyCount += expected.rows().isEmpty() ? 0 : 1;
             for (String disabledRules : List.of("", chooseDisabledRules(new Choices(~seed), query))) {
                 LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = '" + disabledRules + "'");
-                QueryOutcome actual = QueryOutcome.executeStatement(nyala, query.sql());
-                String difference = OutcomeComparison.findDifference(expected, actual, query.isOrdered());
+                QueryOutcome actual = executeInvocation(nyala, invocation);
+String difference = OutcomeComparison.findDifference(expected, actual, invocation.isOrdered());
                 if (OUT_OF_MEMORY.equals(actual.sqlState()) && query.readsLargeTables() && !disabledRules.isEmpty()) {
                     outOfMemoryCount++;
                 } else if (difference != null) {
-                    differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s;"
-                            .formatted(difference, schemaSeed, disabledRules, query.sql()));
+                    differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s; %s;".formatted(difference, schemaSeed, disabledRules, String.join("; ", invocation.setup()), invocation.sql()));
                     break;
                 }
             }
@@ -78,7 +92,30 @@ public final class DifferentialRun {
         return new Report(comparedCount, nonEmptyCount, outOfMemoryCount, differences);
     }
 
-    private void loadSchema(RandomSchema schema) throws SQLException {
+    /** A view or a prepared statement is defined in one time zone, and runs in another. */
+private static Invocation chooseInvocation(Choices choices, QueryGenerator.GeneratedQuery query) {
+String setFirstZone = "SET TIME ZONE '" + choices.chooseFrom(TIME_ZONES) + "'";
+String setSecondZone = "SET TIME ZONE '" + choices.chooseFrom(TIME_ZONES) + "'";
+if (choices.chooseWithPercent(10)) {
+return new Invocation(List.of(setFirstZone, "DROP VIEW IF EXISTS v; CREATE VIEW v AS " + query.sql(), setSecondZone), "SELECT * FROM v", false);
+} else if (choices.chooseWithPercent(15)) {
+String argument = INTEGER_LITERAL.matcher(query.sql()).results().map(MatchResult::group).findFirst().orElse("(0)");
+String definition = "PREPARE p (integer) AS " + INTEGER_LITERAL.matcher(query.sql()).replaceAll(literal -> literal.group().equals(argument) ? "(\\$1)" : "$0");
+return new Invocation(List.of(setFirstZone, "DEALLOCATE ALL", definition, setSecondZone), "EXECUTE p " + argument, query.isOrdered());
+}
+return new Invocation(List.of(setFirstZone), query.sql(), query.isOrdered());
+}
+
+/** Returns the first error, or else the result of the query. */
+private static QueryOutcome executeInvocation(Connection connection, Invocation invocation) {
+for (String statement : invocation.setup()) {
+QueryOutcome outcome = QueryOutcome.executeStatement(connection, statement);
+if (outcome.isError()) { return outcome; }
+}
+return QueryOutcome.executeStatement(connection, invocation.sql());
+}
+
+private void loadSchema(RandomSchema schema) throws SQLException {
         List<String> statements = new ArrayList<>(List.of(
                 "DROP SCHEMA IF EXISTS random_" + schemaSeed + " CASCADE",
                 "CREATE SCHEMA random_" + schemaSeed,
