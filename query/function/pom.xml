@@ -38,7 +38,7 @@
     <dependency>
       <groupId>joda-time</groupId>
       <artifactId>joda-time</artifactId>
-      <version>2.15.1</version>
+      <version>2.14.1</version>
     </dependency>
   </dependencies>
 </project>

@@ -18,7 +18,6 @@ import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.AggregateStep;
-import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
@@ -153,13 +152,9 @@ final class AggregationPlanner {
         scope.calls()
                 .getDirectArguments()
                 .forEach((column, argument) -> directValues.put(column, rewriteNode(argument)));
-        List<Column> outputs = new ArrayList<>(input.getOutputColumns());
-        List<Expression> values = new ArrayList<>(outputs);
-        groupedInputs.forEach((output, value) -> {
-            outputs.add(output);
-            values.add(Expressions.replaceColumns(value, directValues));
-        });
-        return new Project(DeferredPlanner.planDeferred(scope, input, values), outputs, values);
+        groupedInputs.replaceAll((_, value) -> Expressions.replaceColumns(value, directValues));
+        return ProjectionBuilder.appendColumns(
+                DeferredPlanner.planDeferred(scope, input, List.copyOf(groupedInputs.values())), groupedInputs);
     }
 
     /** An argument must not fail on a row that FILTER excludes, as in sum(1 / x) FILTER (WHERE x &lt;&gt; 0). */

@@ -7,6 +7,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.Statement;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.DataType;
 import java.util.LinkedHashMap;
@@ -44,12 +45,11 @@ public final class Analyzer {
 
     /**
      * Returns one result column for each column of table, in its order and with exactly its type. Columns that
-     * columnNames omits are NULL. The caller checks the INSERT privilege, and the write checks NOT NULL. If source is a
+     * insert omits are NULL. The caller checks the INSERT privilege, and the write checks NOT NULL. If the source is a
      * VALUES list of constants, the root is a Values node whose outputs are the result columns.
      */
-    public AnalyzedQuery analyzeInsertSource(TableMetadata table, List<String> columnNames, Query source) {
-        return runAnalysis(
-                createLiteralBinder(), scope -> new InsertAnalyzer(scope, table, columnNames).analyzeSource(source));
+    public AnalyzedQuery analyzeInsertSource(TableMetadata table, Statement.Insert insert) {
+        return runAnalysis(createLiteralBinder(), scope -> new InsertAnalyzer(scope, table, insert).analyzeSource());
     }
 
     /** Evaluates an expression without columns or subqueries, with an assignment cast to type. */

@@ -24,12 +24,17 @@ import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds function calls. Aggregates go to AggregateBinder, and window calls to WindowBinder. */
 final class CallBinder {
     private static final List<String> MAKE_INTERVAL_PARAMETERS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
+    private static final Set<String> NULL_IGNORING_FUNCTIONS =
+            Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
     private CallBinder() {}
 
@@ -89,6 +94,7 @@ final class CallBinder {
     static boolean hasAggregateClauses(CallOptions options) {
         return options.isStar()
                 || options.isDistinct()
+                || options.ignoresNulls()
                 || !options.orderBy().isEmpty()
                 || options.filter() != null
                 || options.window() != null;
@@ -109,14 +115,17 @@ final class CallBinder {
                 yield call.arguments().isEmpty() && !options.isStar() ? "needs an argument or an asterisk" : null;
             }
         };
+        if (problem == null && options.ignoresNulls() && !NULL_IGNORING_FUNCTIONS.contains(call.name())) {
+            problem = "does not accept IGNORE NULLS";
+        }
         if (problem != null) {
             throw new NyalaException(SqlState.WRONG_OBJECT_TYPE, "function " + call.name() + " " + problem);
         }
     }
 
     private static Expression bindScalar(Scope scope, String name, List<Expression> arguments) {
-        if (name.equals("coalesce")) {
-            ExpressionBinder.rejectSetFunctions(scope, arguments, "COALESCE");
+        if (name.equals("coalesce") || name.equals("ifnull") || name.equals("if")) {
+            ExpressionBinder.rejectSetFunctions(scope, arguments, name.toUpperCase(Locale.ROOT));
         } else if (name.equals("nullif") && !arguments.isEmpty()) {
             arguments.set(0, ExpressionBinder.shareOperand(scope, arguments.getFirst()));
         }

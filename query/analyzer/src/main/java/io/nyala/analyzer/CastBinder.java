@@ -23,7 +23,9 @@ final class CastBinder {
     private CastBinder() {}
 
     static Expression bindCast(Scope scope, TypeCast cast) {
-        if (cast.operand() instanceof TypeCast bits && isScalarType(bits.type(), "bit")) {
+        if (cast.isTry()) {
+            return bindTryCast(scope, cast);
+        } else if (cast.operand() instanceof TypeCast bits && !bits.isTry() && isScalarType(bits.type(), "bit")) {
             return bindBitsToInteger(scope, bits, cast.type());
         } else if (isScalarType(cast.type(), "numeric")
                 && TypeResolver.exceedsFixedNumeric(cast.type().modifiers())) {
@@ -51,7 +53,21 @@ final class CastBinder {
         if (!fields.isEmpty() && !fields.getLast().equals("second")) {
             value = truncateValue(fields.getLast(), value);
         }
-        int precision = TypeResolver.getTimePrecision(cast.type());
+        return applyTimePrecision(value, cast.type());
+    }
+
+    private static Expression bindTryCast(Scope scope, TypeCast cast) {
+        if (!cast.type().intervalFields().isEmpty()) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "TRY_CAST to an interval with fields is not supported");
+        }
+        Expression operand = scope.resolveUnknown(bindExpression(scope, cast.operand()));
+        return applyTimePrecision(
+                TypeCoercion.buildTryCast(operand, TypeResolver.resolveType(cast.type())), cast.type());
+    }
+
+    private static Expression applyTimePrecision(Expression value, TypeName type) {
+        int precision = TypeResolver.getTimePrecision(type);
         return precision < TypeResolver.MAX_TIME_PRECISION ? roundSeconds(value, precision) : value;
     }
 

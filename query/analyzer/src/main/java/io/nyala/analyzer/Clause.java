@@ -9,6 +9,7 @@ enum Clause {
     SELECT("SELECT"),
     WINDOW_DEFINITION("window definitions"),
     HAVING("HAVING"),
+    QUALIFY("QUALIFY"),
     GROUP_BY("GROUP BY"),
     WHERE("WHERE"),
     JOIN_CONDITION("JOIN conditions"),
@@ -25,11 +26,13 @@ enum Clause {
 
     void checkAggregateAllowed() {
         checkAllowed(
-                this == SELECT || this == WINDOW_DEFINITION || this == HAVING, SqlState.GROUPING_ERROR, "aggregate");
+                this == SELECT || this == WINDOW_DEFINITION || this == HAVING || this == QUALIFY,
+                SqlState.GROUPING_ERROR,
+                "aggregate");
     }
 
     void checkWindowAllowed() {
-        checkAllowed(this == SELECT, SqlState.WINDOWING_ERROR, "window");
+        checkAllowed(this == SELECT || this == QUALIFY, SqlState.WINDOWING_ERROR, "window");
     }
 
     void checkSetFunctionAllowed() {

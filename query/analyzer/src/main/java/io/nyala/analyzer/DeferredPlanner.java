@@ -174,11 +174,7 @@ final class DeferredPlanner {
     }
 
     private void appendColumn(Column output, Expression value) {
-        List<Column> outputs = new ArrayList<>(plan.getOutputColumns());
-        List<Expression> expressions = new ArrayList<>(outputs);
-        outputs.add(output);
-        expressions.add(value);
-        plan = new Project(plan, outputs, expressions);
+        plan = ProjectionBuilder.appendColumns(plan, Map.of(output, value));
     }
 
     /** Returns TRUE if a guard is volatile, since a second evaluation could take another branch. */

@@ -6,6 +6,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.parser.ast.Query.AllItems;
 import io.nyala.parser.ast.Query.Cube;
 import io.nyala.parser.ast.Query.GroupingElement;
 import io.nyala.parser.ast.Query.GroupingList;
@@ -26,6 +27,7 @@ final class GroupByClause {
     private final List<Expression> keys = new ArrayList<>();
     private final List<Expression> canonicalKeys = new ArrayList<>();
     private final List<BitSet> sets;
+    private final boolean hasGroups;
 
     GroupByClause(Scope scope, SelectList selectList, SelectBlock select) {
         this.scope = scope.withClause(Clause.GROUP_BY);
@@ -35,6 +37,12 @@ final class GroupByClause {
             product = multiplySets(product, expandElement(element));
         }
         sets = select.isGroupByDistinct() ? product.stream().distinct().toList() : product;
+        hasGroups = !keys.isEmpty() || select.groupBy().stream().anyMatch(element -> !(element instanceof AllItems));
+    }
+
+    /** False without GROUP BY, and for a GROUP BY ALL that finds no key. */
+    boolean hasGroups() {
+        return hasGroups;
     }
 
     List<Expression> getKeys() {
@@ -56,6 +64,14 @@ final class GroupByClause {
         List<BitSet> result = new ArrayList<>();
         switch (element) {
             case GroupingList list -> result.add(bindList(list));
+            case AllItems all -> {
+                BitSet set = new BitSet();
+                selectList
+                        .listUnaggregatedOutputs()
+                        .forEach(index -> set.set(addKey(
+                                Errors.runAtPosition(all.position(), () -> selectList.getKey(index)), all.position())));
+                result.add(set);
+            }
             case Rollup rollup -> {
                 result.add(new BitSet());
                 for (GroupingList list : rollup.lists()) {
@@ -103,22 +119,26 @@ final class GroupByClause {
     private BitSet bindList(GroupingList list) {
         BitSet set = new BitSet();
         for (SqlExpression syntax : list.expressions()) {
-            Expression key = Errors.runAtPosition(syntax.position(), () -> bindKey(syntax));
-            int index = findKey(key);
-            if (index < 0) {
-                index = keys.size();
-                keys.add(key);
-                canonicalKeys.add(scope.state().getPlaceholders().getCanonicalForm(key));
-            }
-            if (keys.size() > AnalyzerLimits.MAX_RESULT_COLUMNS) {
-                throw createError(
-                        SqlState.TOO_MANY_COLUMNS,
-                        syntax.position(),
-                        "GROUP BY can have at most " + AnalyzerLimits.MAX_RESULT_COLUMNS + " keys");
-            }
-            set.set(index);
+            set.set(addKey(Errors.runAtPosition(syntax.position(), () -> bindKey(syntax)), syntax.position()));
         }
         return set;
+    }
+
+    /** Returns the index of key, which is that of an equal earlier key if there is one. */
+    private int addKey(Expression key, int position) {
+        int index = findKey(key);
+        if (index >= 0) {
+            return index;
+        }
+        if (keys.size() == AnalyzerLimits.MAX_RESULT_COLUMNS) {
+            throw createError(
+                    SqlState.TOO_MANY_COLUMNS,
+                    position,
+                    "GROUP BY can have at most " + AnalyzerLimits.MAX_RESULT_COLUMNS + " keys");
+        }
+        keys.add(key);
+        canonicalKeys.add(scope.state().getPlaceholders().getCanonicalForm(key));
+        return keys.size() - 1;
     }
 
     /** A bare name means an input column if there is one, and otherwise an output column. */

@@ -1,5 +1,6 @@
 package io.nyala.analyzer;
 
+import static io.nyala.analyzer.Errors.createError;
 import static io.nyala.analyzer.ExpressionBinder.bindExpression;
 
 import io.nyala.common.NyalaException;
@@ -14,37 +15,73 @@ import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Query.ValuesList;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.DefaultValue;
+import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /** Analyzes the source of an INSERT, and arranges it as the columns of the target table. */
 final class InsertAnalyzer {
     private final Scope scope;
     private final TableMetadata table;
-    private final List<String> columnNames;
+    private final Statement.Insert insert;
     /** The table's columns that the source supplies, in the order of the source. */
     private final List<Column> targets = new ArrayList<>();
 
-    InsertAnalyzer(Scope scope, TableMetadata table, List<String> columnNames) {
+    /** The constants of the PARTITION clause. */
+    private final Map<Column, Expression> partitionValues = new HashMap<>();
+
+    InsertAnalyzer(Scope scope, TableMetadata table, Statement.Insert insert) {
         this.scope = scope;
         this.table = table;
-        this.columnNames = columnNames;
-        for (String name : columnNames) {
-            Column column = table.findColumn(name).orElseThrow(() -> createUndefinedColumnError(name));
-            if (targets.contains(column)) {
-                throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+        this.insert = insert;
+        Set<Column> namedColumns = new HashSet<>();
+        insert.columnNames().forEach(name -> targets.add(resolveColumn(name, namedColumns)));
+        List<Column> trailingTargets = new ArrayList<>();
+        for (Statement.PartitionValue entry : insert.partitionValues()) {
+            Column column =
+                    Errors.runAtPosition(entry.position(), () -> resolveColumn(entry.columnName(), namedColumns));
+            if (!table.getPartitionKey().contains(column)) {
+                throw createError(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        entry.position(),
+                        "column \"%s\" is not in the partition key of table \"%s\""
+                                .formatted(column.name(), table.getName()));
+            } else if (entry.value() == null) {
+                trailingTargets.add(column);
+            } else {
+                partitionValues.put(column, bindPartitionValue(entry.value(), column));
             }
-            targets.add(column);
         }
-        if (columnNames.isEmpty()) {
-            targets.addAll(table.getColumns());
+        if (insert.columnNames().isEmpty()) {
+            table.getColumns().stream()
+                    .filter(column -> !namedColumns.contains(column))
+                    .forEach(targets::add);
         }
+        targets.addAll(trailingTargets);
     }
 
-    QueryPlan analyzeSource(Query source) {
+    private Column resolveColumn(String name, Set<Column> namedColumns) {
+        Column column = table.findColumn(name).orElseThrow(() -> createUndefinedColumnError(name));
+        if (!namedColumns.add(column)) {
+            throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+        }
+        return column;
+    }
+
+    private Literal bindPartitionValue(SqlExpression syntax, Column column) {
+        Expression value = ExpressionBinder.bindAsType(scope, syntax, column.type(), "PARTITION");
+        return new Literal(scope.evaluateConstant(value, syntax.position(), "a value of PARTITION"), column.type());
+    }
+
+    QueryPlan analyzeSource() {
+        Query source = insert.source();
         List<Expression.Column> outputs = table.getColumns().stream()
                 .map(column -> scope.allocateColumn(column.name(), column.type()))
                 .toList();
@@ -80,7 +117,8 @@ final class InsertAnalyzer {
     private int[] mapColumns(int sourceCount) {
         if (sourceCount > targets.size()) {
             throw new NyalaException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
-        } else if (sourceCount < columnNames.size()) {
+        } else if (sourceCount < targets.size()
+                && !(insert.columnNames().isEmpty() && insert.partitionValues().isEmpty())) {
             throw new NyalaException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
         List<Integer> suppliedIds =
@@ -93,10 +131,10 @@ final class InsertAnalyzer {
     private List<Expression> buildRow(int[] sourceIndexes, IntFunction<Expression> sourceValues) {
         List<Expression> row = new ArrayList<>(sourceIndexes.length);
         for (int sourceIndex : sourceIndexes) {
+            Column column = table.getColumns().get(row.size());
             row.add(
                     sourceIndex < 0
-                            ? new Literal(
-                                    null, table.getColumns().get(row.size()).type())
+                            ? partitionValues.getOrDefault(column, new Literal(null, column.type()))
                             : sourceValues.apply(sourceIndex));
         }
         return row;

@@ -34,7 +34,18 @@ final class NameBinder {
     }
 
     static List<Field> expandStar(Scope scope, Star star) {
-        List<Field> fields = listStarFields(scope, star);
+        List<Field> allFields = listStarFields(scope, star);
+        List<Field> fields = new ArrayList<>(allFields);
+        for (ColumnReference reference : star.excludedColumns()) {
+            List<Field> excludedFields =
+                    Errors.runAtPosition(reference.position(), () -> findExcludedFields(scope, allFields, reference));
+            // A view needs the column whenever its text is analyzed.
+            excludedFields.forEach(scope::useField);
+            fields.removeAll(excludedFields);
+        }
+        if (fields.isEmpty() && !allFields.isEmpty()) {
+            throw createError(SqlState.SYNTAX_ERROR, star.position(), "EXCLUDE removes every column of *");
+        }
         SourceMap sourceMap = scope.findSourceMap();
         if (sourceMap != null) {
             sourceMap.recordStar(star, fields, scope.namespace());
@@ -63,6 +74,19 @@ final class NameBinder {
             throw createUndefinedColumnError(scope, "\"" + name + "\"", name);
         }
         return new Field(name, bindWholeRow(scope, parts), null);
+    }
+
+    /** An unqualified name excludes the columns of that name from all relations. */
+    private static List<Field> findExcludedFields(Scope scope, List<Field> fields, ColumnReference reference) {
+        String name = reference.parts().getLast();
+        Field qualifiedField = reference.parts().size() > 1 ? findReferencedField(scope, reference) : null;
+        List<Field> matches = fields.stream()
+                .filter(field -> qualifiedField == null ? field.name().equals(name) : field.equals(qualifiedField))
+                .toList();
+        if (matches.isEmpty()) {
+            throw createUndefinedColumnError(scope, "\"" + String.join(".", reference.parts()) + "\" in EXCLUDE", name);
+        }
+        return matches;
     }
 
     private static List<Field> listStarFields(Scope scope, Star star) {

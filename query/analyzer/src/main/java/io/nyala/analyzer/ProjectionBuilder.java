@@ -32,6 +32,18 @@ final class ProjectionBuilder {
         this.inputColumns = new LinkedHashSet<>(input.getOutputColumns());
     }
 
+    /** Returns input with a further column for each entry of values. */
+    static PlanNode appendColumns(PlanNode input, Map<Column, Expression> values) {
+        if (values.isEmpty()) {
+            return input;
+        }
+        List<Column> outputs = new ArrayList<>(input.getOutputColumns());
+        List<Expression> expressions = new ArrayList<>(outputs);
+        outputs.addAll(values.keySet());
+        expressions.addAll(values.values());
+        return new Project(input, outputs, expressions);
+    }
+
     /** buildPlan then returns the input itself unless a further column is added. */
     void keepInputColumns() {
         keepsInput = true;

@@ -1,7 +1,9 @@
 package io.nyala.analyzer;
 
+import static io.nyala.analyzer.Errors.createError;
 import static io.nyala.analyzer.ExpressionBinder.bindCondition;
 
+import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.parser.ast.Query;
@@ -32,7 +34,7 @@ final class SelectAnalyzer {
         }
         List<SelectItem> items = List.of(new SelectItem(new Star(List.of(), 0), null));
         SelectBlock select =
-                new SelectBlock(false, List.of(), items, List.of(), null, List.of(), false, null, List.of());
+                new SelectBlock(false, List.of(), items, List.of(), null, List.of(), false, null, List.of(), null);
         return analyzeClauses(
                 outerScope, new FromItem(body.root(), new Namespace(List.of(), body.getFields())), select, query);
     }
@@ -43,15 +45,14 @@ final class SelectAnalyzer {
         SelectList selectList = new SelectList(scope, select.items());
         Expression where = bindOptionalCondition(scope.withClause(Clause.WHERE), select.where(), "WHERE");
         Expression having = bindOptionalCondition(scope.withClause(Clause.HAVING), select.having(), "HAVING");
+        Expression qualify = select.qualify() == null ? Literal.TRUE : bindQualify(scope, selectList, select.qualify());
         OutputPlanner outputs = new OutputPlanner(scope, selectList, select, query);
         GroupByClause groupBy = new GroupByClause(scope, selectList, select);
         boolean groupsBySet = scope.state().getPlaceholders().containsSetFunction(groupBy.getKeys());
 
         PlanNode plan = DeferredPlanner.planFilter(scope, from.plan(), where);
         UnaryOperator<Expression> rewriter = UnaryOperator.identity();
-        if (!select.groupBy().isEmpty()
-                || select.having() != null
-                || scope.calls().hasAggregation()) {
+        if (groupBy.hasGroups() || select.having() != null || scope.calls().hasAggregation()) {
             AggregationPlanner aggregation = new AggregationPlanner(scope, groupBy, plan);
             rewriter = aggregation::rewriteExpression;
             Expression groupFilter = select.having() == null
@@ -59,7 +60,33 @@ final class SelectAnalyzer {
                     : Errors.runAtPosition(select.having().position(), () -> aggregation.rewriteExpression(having));
             plan = DeferredPlanner.planFilter(scope, aggregation.getPlan(), groupFilter);
         }
-        return outputs.planOutputs(WindowPlanner.planWindows(scope, plan, rewriter), rewriter, groupsBySet);
+        plan = WindowPlanner.planWindows(scope, plan, rewriter);
+        if (select.qualify() != null) {
+            plan = DeferredPlanner.planFilter(scope, plan, rewriter.apply(qualify));
+        }
+        return outputs.planOutputs(plan, rewriter, groupsBySet);
+    }
+
+    /** A name in QUALIFY means an input column if there is one, and otherwise an output column. */
+    private static Expression bindQualify(Scope scope, SelectList selectList, SqlExpression syntax) {
+        Namespace aliases = new Namespace(List.of(), selectList.listAliases());
+        Scope qualifyScope = new Scope(
+                scope.state(),
+                scope.views(),
+                scope.parent(),
+                scope.namespace().concatenate(aliases),
+                Clause.QUALIFY,
+                scope.calls(),
+                scope.commonTables());
+        Expression condition = bindCondition(qualifyScope, syntax, "QUALIFY");
+        if (scope.calls().getWindows().isEmpty()) {
+            throw createError(
+                            SqlState.WINDOWING_ERROR,
+                            syntax.position(),
+                            "QUALIFY requires a window function in its condition or in the select list")
+                    .withHint("Use WHERE or HAVING.");
+        }
+        return condition;
     }
 
     private static Expression bindOptionalCondition(Scope scope, @Nullable SqlExpression syntax, String clauseName) {

@@ -39,6 +39,7 @@ final class SelectCalls {
     record PendingWindow(
             Call call,
             @Nullable Expression filter,
+            boolean ignoresNulls,
             List<Expression> partitionBy,
             List<SortExpression> orderBy,
             PendingFrame frame) {}

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.nyala.analyzer.Namespace.Field;
 import io.nyala.analyzer.QueryPlan.OutputColumn;
 import io.nyala.common.SqlState;
+import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
@@ -18,8 +19,12 @@ import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.Star;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The values that a SELECT computes: its outputs, followed by the hidden values that only sorting needs. */
@@ -71,6 +76,33 @@ final class SelectList {
 
     int getOutputCount() {
         return outputCount;
+    }
+
+    /** Returns the outputs that no input column hides, and that have the same value when evaluated again. */
+    List<Field> listAliases() {
+        Set<String> inputNames =
+                scope.namespace().fields().stream().map(Field::name).collect(Collectors.toSet());
+        return targets.subList(0, outputCount).stream()
+                .filter(target -> !inputNames.contains(target.name())
+                        && !FunctionRegistry.isVolatile(target.value())
+                        && !scope.state().getPlaceholders().containsSetFunction(List.of(target.value())))
+                .map(target -> new Field(target.name(), target.value(), null))
+                .toList();
+    }
+
+    /** Returns the indexes of the outputs that use an input column, and neither an aggregate nor a window function. */
+    List<Integer> listUnaggregatedOutputs() {
+        Set<Column> inputColumns = scope.namespace().getColumns();
+        return IntStream.range(0, outputCount)
+                .filter(index -> {
+                    Expression value = targets.get(index).value();
+                    Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(List.of(value));
+                    return (!Collections.disjoint(columns, inputColumns) || FunctionRegistry.isVolatile(value))
+                            && !scope.calls().containsAggregate(columns)
+                            && !scope.calls().containsWindow(columns);
+                })
+                .boxed()
+                .toList();
     }
 
     /** Returns the value at index as a grouping or sort key, which gives it a type if it has none. */

@@ -204,6 +204,13 @@ public final class ViewPrinter {
             String name = formatColumn(use.qualifiers().get(items.size()), field, style);
             items.add(style != Style.WRAPPED && isResultItem(star) ? addAlias(name, field) : name);
         }
+        if (!star.excludedColumns().isEmpty()) {
+            ColumnReference last = star.excludedColumns().getLast();
+            boolean hasParentheses =
+                    tokens.get(firstIndex + tokenCount + 1).syntax().equals("(");
+            tokenCount =
+                    getTokenIndex(last.position()) + 2 * last.parts().size() - (hasParentheses ? 0 : 1) - firstIndex;
+        }
         replaceTokens(firstIndex, tokenCount, String.join(", ", items));
     }
 

@@ -61,6 +61,8 @@ final class WindowBinder {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "DISTINCT, ORDER BY and WITHIN GROUP are not implemented for window functions");
+        } else if (options.ignoresNulls()) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "IGNORE NULLS is not supported");
         } else if (options.filter() != null
                 && FunctionRegistry.findKind(syntax.name()).orElseThrow() == FunctionKind.WINDOW) {
             throw new NyalaException(
@@ -79,8 +81,13 @@ final class WindowBinder {
                 .toList();
         List<SortExpression> orderBy = CallBinder.bindSortItems(definitionScope, definition.orderBy());
         PendingFrame frame = definition.frame() == null ? DEFAULT_FRAME : bindFrame(scope, definition.frame(), orderBy);
-        PendingWindow window =
-                new PendingWindow(call, CallBinder.bindFilter(definitionScope, options), partitionBy, orderBy, frame);
+        PendingWindow window = new PendingWindow(
+                call,
+                CallBinder.bindFilter(definitionScope, options),
+                options.ignoresNulls(),
+                partitionBy,
+                orderBy,
+                frame);
         return scope.calls().addWindow(window, scope.allocateColumn(syntax.name(), call.type()));
     }
 

@@ -4,10 +4,13 @@ import io.nyala.analyzer.SelectCalls.PendingFrame;
 import io.nyala.analyzer.SelectCalls.PendingWindow;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.IsNull;
+import io.nyala.function.expression.Expression.Not;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.SortKey;
 import io.nyala.plan.WindowCall;
+import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,10 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class WindowPlanner {
     private record Ordering(List<Column> partitionBy, List<SortKey> orderBy) {}
 
+    private final Scope scope;
     private final ProjectionBuilder projection;
     private final UnaryOperator<Expression> rewriter;
 
-    private WindowPlanner(ProjectionBuilder projection, UnaryOperator<Expression> rewriter) {
+    /** The filters of the calls with IGNORE NULLS. They test the projected argument, which can be volatile. */
+    private final Map<Column, Expression> valueTests = new LinkedHashMap<>();
+
+    private WindowPlanner(Scope scope, ProjectionBuilder projection, UnaryOperator<Expression> rewriter) {
+        this.scope = scope;
         this.projection = projection;
         this.rewriter = rewriter;
     }
@@ -34,14 +42,14 @@ final class WindowPlanner {
         }
         ProjectionBuilder projection = new ProjectionBuilder(scope, input);
         projection.keepInputColumns();
-        WindowPlanner planner = new WindowPlanner(projection, rewriter);
+        WindowPlanner planner = new WindowPlanner(scope, projection, rewriter);
         Map<Ordering, List<WindowCall>> callsByOrdering = new LinkedHashMap<>();
         scope.calls()
                 .getWindows()
                 .forEach((output, window) -> callsByOrdering
                         .computeIfAbsent(planner.planOrdering(window), _ -> new ArrayList<>())
                         .add(planner.planCall(window, output)));
-        PlanNode plan = projection.buildPlan();
+        PlanNode plan = ProjectionBuilder.appendColumns(projection.buildPlan(), planner.valueTests);
         for (Map.Entry<Ordering, List<WindowCall>> entry : callsByOrdering.entrySet()) {
             plan = new Window(plan, entry.getKey().partitionBy(), entry.getKey().orderBy(), entry.getValue());
         }
@@ -69,13 +77,19 @@ final class WindowPlanner {
     private WindowCall planCall(PendingWindow window, Column output) {
         PendingFrame frame = window.frame();
         Expression filter = window.filter() == null ? null : rewriter.apply(window.filter());
+        List<Column> arguments = window.call().arguments().stream()
+                .map(argument ->
+                        projection.addShared(AggregationPlanner.guardArgument(rewriter.apply(argument), filter)))
+                .toList();
+        Column filterColumn = projection.addOptional(filter);
+        if (window.ignoresNulls()) {
+            filterColumn = scope.allocateColumn("has_value", DataType.BOOLEAN);
+            valueTests.put(filterColumn, new Not(new IsNull(arguments.getFirst())));
+        }
         return new WindowCall(
                 window.call().name(),
-                window.call().arguments().stream()
-                        .map(argument -> projection.addShared(
-                                AggregationPlanner.guardArgument(rewriter.apply(argument), filter)))
-                        .toList(),
-                projection.addOptional(filter),
+                arguments,
+                filterColumn,
                 new WindowCall.Frame(
                         frame.unit(),
                         new WindowCall.Bound(

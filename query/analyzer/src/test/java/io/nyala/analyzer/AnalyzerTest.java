@@ -187,8 +187,7 @@ class AnalyzerTest {
 
     private AnalyzedQuery analyzeStatement(Analyzer analyzer, Statement statement) {
         return statement instanceof Statement.Insert insert
-                ? analyzer.analyzeInsertSource(
-                        snapshot.findTable(TABLE_ID).orElseThrow(), insert.columnNames(), insert.source())
+                ? analyzer.analyzeInsertSource(snapshot.findTable(TABLE_ID).orElseThrow(), insert)
                 : analyzer.analyzeQuery(((Statement.Select) statement).query());
     }
 

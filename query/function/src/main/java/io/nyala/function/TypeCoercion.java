@@ -4,12 +4,15 @@ import static io.nyala.common.SqlState.CANNOT_COERCE;
 import static io.nyala.common.SqlState.DATATYPE_MISMATCH;
 
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.function.cast.CastRules;
 import io.nyala.function.cast.Coercions;
 import io.nyala.function.cast.CommonTypes;
 import io.nyala.function.cast.TypeCategory;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
@@ -62,6 +65,20 @@ public final class TypeCoercion {
      */
     public static Expression buildExplicitCast(Expression expression, DataType target) {
         return Coercions.coerceToKind(expression, target, CoercionContext.EXPLICIT);
+    }
+
+    /** Like buildExplicitCast, but the result is NULL for a value that does not convert. operand has a type. */
+    public static Expression buildTryCast(Expression operand, DataType target) {
+        Expression cast = buildExplicitCast(operand, target);
+        if (!(cast instanceof Cast) || !CastRules.canFail(operand.type(), cast.type())) {
+            return cast;
+        }
+        if (CastRules.requiresCoordinator(operand.type(), target)) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "TRY_CAST from " + operand.type() + " to " + target + " is not supported");
+        }
+        return new Call("$try_cast", List.of(operand, new Literal(null, cast.type())), cast.type());
     }
 
     /**

@@ -35,7 +35,11 @@ final class CallParser {
         List<SqlExpression> arguments =
                 hasArguments ? tokens.parseList(_ -> parseArgument(tokens, argumentNames)) : List.of();
         List<SortItem> orderBy = hasArguments ? QueryParser.parseOrderBy(tokens) : List.of();
+        boolean ignoresNulls = parseNullTreatment(tokens);
         tokens.expectTokens(")");
+        if (tokens.isAtSequence("ignore", "nulls", "over") || tokens.isAtSequence("respect", "nulls", "over")) {
+            ignoresNulls |= parseNullTreatment(tokens);
+        }
 
         boolean isWithinGroup = tokens.acceptSequence("within", "group", "(");
         if (isWithinGroup) {
@@ -54,8 +58,20 @@ final class CallParser {
         }
         WindowDefinition window = tokens.acceptToken("over") ? WindowParser.parseOverClause(tokens) : null;
         CallOptions options = new CallOptions(
-                isStar, "distinct".equals(quantifier), argumentNames, orderBy, isWithinGroup, filter, window);
+                isStar,
+                "distinct".equals(quantifier),
+                argumentNames,
+                orderBy,
+                isWithinGroup,
+                ignoresNulls,
+                filter,
+                window);
         return new FunctionCall(name, arguments, options, position);
+    }
+
+    /** Returns whether IGNORE NULLS follows. RESPECT NULLS is the default. */
+    private static boolean parseNullTreatment(TokenStream tokens) {
+        return !tokens.acceptSequence("respect", "nulls") && tokens.acceptSequence("ignore", "nulls");
     }
 
     private static SqlExpression parseArgument(TokenStream tokens, List<String> argumentNames) {

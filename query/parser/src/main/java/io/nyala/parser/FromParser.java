@@ -136,7 +136,8 @@ final class FromParser {
 
     /** Whether the token at distance opens a list whose first name is followed by a type. */
     private static boolean isAtColumnDefinitions(TokenStream tokens, int distance) {
-        return tokens.peekToken(distance - 1).isIdentifier()
+        return !SelectParser.isAtQualify(tokens)
+                && tokens.peekToken(distance - 1).isIdentifier()
                 && tokens.peekToken(distance).getSyntax().equals("(")
                 && tokens.peekToken(distance + 1).isLabel()
                 && tokens.peekToken(distance + 2).isLabel();
@@ -170,7 +171,8 @@ final class FromParser {
     }
 
     private static @Nullable Alias parseAlias(TokenStream tokens) {
-        if (!tokens.acceptToken("as") && (!tokens.peekToken().isIdentifier() || isAtJoin(tokens))) {
+        if (!tokens.acceptToken("as")
+                && (!tokens.peekToken().isIdentifier() || isAtJoin(tokens) || SelectParser.isAtQualify(tokens))) {
             return null;
         }
         int position = tokens.getPosition();

@@ -122,7 +122,7 @@ final class PrimaryParser {
             return new DefaultValue(position);
         } else if (tokens.acceptToken("case")) {
             return parseCase(tokens, position);
-        } else if (tokens.acceptToken("cast")) {
+        } else if (tokens.isAt("cast") || tokens.isAtSequence("try_cast", "(")) {
             return parseCast(tokens, position);
         } else if (tokens.acceptToken("array")) {
             return tokens.isAt("(") ? new ArraySubquery(parseSubquery(tokens), position) : parseArrayElements(tokens);
@@ -184,12 +184,13 @@ final class PrimaryParser {
     }
 
     private static SqlExpression parseCast(TokenStream tokens, int position) {
+        boolean isTry = tokens.readToken().text().equals("try_cast");
         tokens.expectTokens("(");
         SqlExpression operand = parseExpression(tokens);
         tokens.expectTokens("as");
         TypeName type = TypeParser.parseType(tokens);
         tokens.expectTokens(")");
-        return new TypeCast(operand, type, position);
+        return new TypeCast(operand, type, isTry, position);
     }
 
     private static SqlExpression parseCase(TokenStream tokens, int position) {

@@ -72,16 +72,21 @@ final class StatementParser {
         }
         boolean isOverwrite = tokens.expectAny("into", "overwrite").equals("overwrite");
         if (isOverwrite) {
-            tokens.acceptAny("into", "table");
+            tokens.acceptToken("into");
         }
+        tokens.acceptToken("table");
         QualifiedName table = tokens.readQualifiedName();
         if (tokens.acceptToken("as")) {
             tokens.readIdentifier();
         }
+        List<Statement.PartitionValue> partitionValues = parsePartitionClause(tokens);
         boolean hasColumns = tokens.isAt("(")
                 && tokens.peekToken(1).isIdentifier()
                 && !tokens.peekToken(2).getSyntax().equals("(");
         List<String> columnNames = hasColumns ? tokens.readOptionalColumnNames() : List.of();
+        if (partitionValues.isEmpty()) {
+            partitionValues = parsePartitionClause(tokens);
+        }
         Query source;
         if (!hasColumns && tokens.acceptSequence("default", "values")) {
             source = new Query(new ValuesList(List.of(List.of()), table.position()));
@@ -92,7 +97,19 @@ final class StatementParser {
         }
         tokens.rejectFeature("ON CONFLICT", "on");
         tokens.rejectFeature("RETURNING", "returning");
-        return new Statement.Insert(table, columnNames, source, isOverwrite);
+        return new Statement.Insert(table, columnNames, partitionValues, source, isOverwrite);
+    }
+
+    private static List<Statement.PartitionValue> parsePartitionClause(TokenStream tokens) {
+        return !tokens.acceptToken("partition")
+                ? List.of()
+                : tokens.parseParenthesizedList(_ -> {
+                    int position = tokens.getPosition();
+                    return new Statement.PartitionValue(
+                            tokens.readIdentifier(),
+                            tokens.acceptToken("=") ? ExpressionParser.parseExpression(tokens) : null,
+                            position);
+                });
     }
 
     private static Statement parseExplain(TokenStream tokens) {

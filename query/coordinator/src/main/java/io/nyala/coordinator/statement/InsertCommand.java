@@ -1,5 +1,7 @@
 package io.nyala.coordinator.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.analyzer.AnalyzedQuery;
 import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.session.CommandResult;
@@ -21,7 +23,9 @@ import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** INSERT and INSERT OVERWRITE. The rows of a plain VALUES list are buffered in the transaction. */
@@ -76,7 +80,7 @@ final class InsertCommand implements Explainable {
         if (insert.isOverwrite()) {
             scope.catalog().checkPrivilege(table, Privilege.DELETE);
         }
-        return new Analyzed(table, scope.analyzer().analyzeInsertSource(table, insert.columnNames(), insert.source()));
+        return new Analyzed(table, scope.analyzer().analyzeInsertSource(table, insert));
     }
 
     private Planned getPlanned(StatementContext context) {
@@ -99,13 +103,37 @@ final class InsertCommand implements Explainable {
         TableWriteRunner writer = new TableWriteRunner(context, table);
         TableWriteRunner.Outcome outcome = writer.runWrite(getPlan(context), context.getRunOptions(true, isProfiled));
         context.getTransaction().labelWrite(table);
-        if (insert.isOverwrite()) {
+        if (insert.isOverwrite() && outcome.files().files().isEmpty() && namesOnePartition(table)) {
+            context.addChange(
+                    new Change.DropPartitions(table.getId(), evaluatePartitionValues(context.getScope(), table)));
+        } else if (insert.isOverwrite()) {
             context.addChange(new Change.OverwritePartitions(
                     table.getId(), outcome.files().files(), outcome.files().statistics()));
         } else {
             writer.appendFiles(outcome.files());
         }
         return outcome;
+    }
+
+    /** Whether the PARTITION clause gives the whole key. An overwrite then replaces that partition even with no rows. */
+    private boolean namesOnePartition(TableMetadata table) {
+        long valueCount = insert.partitionValues().stream()
+                .filter(entry -> entry.value() != null)
+                .count();
+        return valueCount > 0 && valueCount == table.getPartitionKey().size();
+    }
+
+    private Map<Integer, Object> evaluatePartitionValues(Scope scope, TableMetadata table) {
+        Map<Integer, Object> valuesByColumnId = new HashMap<>();
+        for (Statement.PartitionValue entry : insert.partitionValues()) {
+            Column column = Definitions.getColumn(table, entry.columnName());
+            valuesByColumnId.put(
+                    column.id(),
+                    scope.analyzer()
+                            .evaluateConstant(requireNonNull(entry.value()), column.type())
+                            .value());
+        }
+        return valuesByColumnId;
     }
 
     private static int bufferRows(StatementContext context, TableMetadata table, PlanNode.Values values) {

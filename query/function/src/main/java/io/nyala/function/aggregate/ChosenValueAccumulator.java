@@ -9,6 +9,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,26 +17,37 @@ import org.jspecify.annotations.Nullable;
  * vector, which is compacted when most of it has been superseded.
  */
 public final class ChosenValueAccumulator extends StrictAccumulator {
-    private final DataType type;
+    private final DataType keyType;
     private final int direction;
     private final EvaluationBudget budget;
-    /** Entry 0 is NULL, and belongs to the groups without a value. */
-    private VectorBuilder entries;
+    private final List<DataType> types;
+    /** One vector per argument. Entry 0 is NULL, and belongs to the groups without a value. */
+    private final VectorBuilder[] entries;
 
     private int[] entryIndexes = new int[0];
 
     /** direction is -1 for the least value, 1 for the greatest and 0 for the first. The last of equal extremes wins. */
     public ChosenValueAccumulator(DataType type, int direction, EvaluationContext context) {
+        this(List.of(type), direction, context);
+    }
+
+    /** Chooses a row by its last argument. The result is the first argument, and the state is all of them. */
+    public ChosenValueAccumulator(List<DataType> types, int direction, EvaluationContext context) {
         budget = new EvaluationBudget(context);
-        this.type = type;
+        this.types = types;
+        keyType = types.getLast();
         this.direction = direction;
-        entries = VectorBuilder.create(type, 1);
-        entries.appendNull();
+        entries = new VectorBuilder[types.size()];
+        Arrays.setAll(entries, column -> createEntries(column, 1));
     }
 
     @Override
     public long getRetainedBytes() {
-        return entries.getRetainedBytes() + 4L * entryIndexes.length;
+        long byteCount = 4L * entryIndexes.length;
+        for (VectorBuilder column : entries) {
+            byteCount += column.getRetainedBytes();
+        }
+        return byteCount;
     }
 
     @Override
@@ -45,9 +57,8 @@ public final class ChosenValueAccumulator extends StrictAccumulator {
 
     @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
-        FlatVector values = arguments[0];
-        FlatVector keys = Padding.removeVectorPadding(values, type);
-        FlatVector storedKeys = Padding.removeVectorPadding(entries.build(), type);
+        FlatVector keys = Padding.removeVectorPadding(arguments[entries.length - 1], keyType);
+        FlatVector storedKeys = Padding.removeVectorPadding(entries[entries.length - 1].build(), keyType);
         // A group whose value is in this batch has the index ~row until the end of the batch.
         int[] changedGroups = new int[rowCount];
         int changedCount = 0;
@@ -71,25 +82,46 @@ public final class ChosenValueAccumulator extends StrictAccumulator {
         int[] chosenRows = new int[changedCount];
         for (int index = 0; index < changedCount; index++) {
             chosenRows[index] = ~entryIndexes[changedGroups[index]];
-            entryIndexes[changedGroups[index]] = entries.size() + index;
+            entryIndexes[changedGroups[index]] = entries[0].size() + index;
         }
-        budget.copyRows(values, chosenRows, changedCount, entries);
-        if (entries.size() > 2 * entryIndexes.length + 16) {
+        for (int column = 0; column < entries.length; column++) {
+            budget.copyRows(arguments[column], chosenRows, changedCount, entries[column]);
+        }
+        if (entries[0].size() > 2 * entryIndexes.length + 16) {
             compactEntries();
         }
     }
 
     @Override
     Vector buildResults(int firstGroup, int groupCount) {
-        return entries.build()
+        return gatherEntries(0, firstGroup, groupCount);
+    }
+
+    @Override
+    Vector[] buildStates(int firstGroup, int groupCount) {
+        Vector[] states = new Vector[entries.length];
+        Arrays.setAll(states, column -> gatherEntries(column, firstGroup, groupCount));
+        return states;
+    }
+
+    private Vector gatherEntries(int column, int firstGroup, int groupCount) {
+        return entries[column]
+                .build()
                 .gatherRows(Arrays.copyOfRange(entryIndexes, firstGroup, firstGroup + groupCount), groupCount);
     }
 
+    private VectorBuilder createEntries(int column, int capacity) {
+        VectorBuilder builder = VectorBuilder.create(types.get(column), capacity);
+        builder.appendNull();
+        return builder;
+    }
+
     private void compactEntries() {
-        FlatVector oldEntries = entries.build();
-        entries = VectorBuilder.create(type, entryIndexes.length + 1);
-        entries.appendNull();
-        entries.appendRows(oldEntries, entryIndexes, entryIndexes.length);
+        for (int column = 0; column < entries.length; column++) {
+            FlatVector oldEntries = entries[column].build();
+            entries[column] = createEntries(column, entryIndexes.length + 1);
+            entries[column].appendRows(oldEntries, entryIndexes, entryIndexes.length);
+        }
         for (int group = 0; group < entryIndexes.length; group++) {
             entryIndexes[group] = entryIndexes[group] == 0 ? 0 : group + 1;
         }

@@ -1,7 +1,9 @@
 package io.nyala.function.cast;
 
+import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.datetime.TimeZone;
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.DecimalKernels;
@@ -20,10 +22,13 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.TypeKind;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a cast to a primitive loop, or to ValueCasts if it has none. */
 public final class CastKernels {
+    private static final String DATA_EXCEPTION_CLASS = "22";
+
     private CastKernels() {}
 
     public static ScalarKernel bindCast(Cast cast, EvaluationContext context) {
@@ -90,6 +95,32 @@ public final class CastKernels {
             return (arguments, _) -> ColumnText.formatVector(source, arguments[0], context);
         }
         return boxedKernel;
+    }
+
+    /** Binds a cast that gives NULL for a data exception. Only a batch that fails is converted row by row. */
+    public static ScalarKernel bindTryCast(Expression operand, DataType target, EvaluationContext context) {
+        ScalarKernel batchKernel = bindCast(new Cast(operand, target, true), context);
+        ScalarKernel boxedKernel = new RowKernel(
+                new CallSite("cast", List.of(operand), target, context),
+                true,
+                row -> tryConversion(
+                        () -> ValueCasts.castValue(row.getValue(0), operand.type(), target, true, context)));
+        return (arguments, rowCount) -> {
+            FlatVector[] values = {arguments[0]};
+            FlatVector result = tryConversion(() -> batchKernel.evaluateRows(values, rowCount));
+            return result != null ? result : boxedKernel.evaluateRows(values, rowCount);
+        };
+    }
+
+    private static <T> @Nullable T tryConversion(Supplier<T> conversion) {
+        try {
+            return conversion.get();
+        } catch (NyalaException exception) {
+            if (!exception.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {
+                throw exception;
+            }
+            return null;
+        }
     }
 
     /** partialKernel returns null for a batch that it cannot convert. */

@@ -50,7 +50,7 @@ public final class TimeZone {
         this.id = id;
         this.abbreviationOffsets = abbreviationOffsets;
         isFixed = id.getRules().isFixedOffset();
-        history = isFixed ? null : new ZoneHistory(id.getId());
+        history = isFixed ? null : new ZoneHistory(id);
         LongArrayList ends = new LongArrayList();
         if (history != null) {
             for (long end = history.findNextTransition(0); end < TABLE_SECONDS; end = history.findNextTransition(end)) {

@@ -1,46 +1,70 @@
 package io.nyala.function.datetime;
 
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.joda.time.DateTimeZone;
 
 /**
- * The offsets and abbreviations of a region, from the IANA database that Joda-Time bundles. The JDK's copy has no
- * abbreviations, and merges the regions that agree since 1970. Instants are in seconds since 1970 UTC.
+ * The offsets and abbreviations of a region. Instants are in seconds since 1970 UTC.
+ *
+ * <p>The JDK's zone data has no abbreviations, and merges the regions that agree since 1970, so Joda-Time's supplies
+ * both. Offsets since 1970 come from the JDK, because Joda-Time misplaces some transitions. See journal/time-zone-data.md.
  */
 final class ZoneHistory {
     /** After this instant, in the year 2106, a region only repeats its last rules. */
     private static final long LAST_RULE_SECONDS = 1L << 32;
+    /** No region has a transition before this instant, in the year 1833. */
+    private static final long FIRST_RULE_SECONDS = -LAST_RULE_SECONDS;
 
+    private static final int MAX_SEARCHED_PERIODS = 4;
     private static final int MILLIS_PER_SECOND = 1000;
 
-    private final DateTimeZone zone;
+    private final ZoneRules rules;
+    private final DateTimeZone namedPeriods;
 
-    ZoneHistory(String regionId) {
-        zone = DateTimeZone.forID(regionId);
+    ZoneHistory(ZoneId region) {
+        rules = region.getRules();
+        namedPeriods = DateTimeZone.forID(region.getId());
     }
 
     int getOffsetSeconds(long seconds) {
-        return zone.getOffset(seconds * MILLIS_PER_SECOND) / MILLIS_PER_SECOND;
+        return seconds < 0
+                ? namedPeriods.getOffset(seconds * MILLIS_PER_SECOND) / MILLIS_PER_SECOND
+                : rules.getOffset(Instant.ofEpochSecond(seconds)).getTotalSeconds();
     }
 
     /** Returns Long.MAX_VALUE if no transition follows. */
     long findNextTransition(long seconds) {
-        long millis = zone.nextTransition(seconds * MILLIS_PER_SECOND);
-        return millis == seconds * MILLIS_PER_SECOND ? Long.MAX_VALUE : millis / MILLIS_PER_SECOND;
+        long next = namedPeriods.nextTransition(seconds * MILLIS_PER_SECOND) / MILLIS_PER_SECOND;
+        if (next > seconds && next < 0) {
+            return next;
+        }
+        ZoneOffsetTransition transition = rules.nextTransition(Instant.ofEpochSecond(Math.max(seconds, -1)));
+        return transition == null ? Long.MAX_VALUE : transition.toEpochSecond();
     }
 
+    /** Returns the abbreviation of the last named period that had the offset of the instant, or else that offset. */
     String getAbbreviation(long seconds) {
-        String name = zone.getNameKey(seconds * MILLIS_PER_SECOND);
-        return name != null
-                ? name
-                : TimeZone.formatOffset(getOffsetSeconds(seconds)).replace(":", "");
+        int offset = getOffsetSeconds(seconds);
+        long millis = seconds * MILLIS_PER_SECOND;
+        for (int periodCount = 0; periodCount < MAX_SEARCHED_PERIODS; periodCount++) {
+            String name = namedPeriods.getNameKey(millis);
+            if (name != null && namedPeriods.getOffset(millis) == offset * MILLIS_PER_SECOND) {
+                return name;
+            }
+            millis = namedPeriods.previousTransition(millis);
+        }
+        return TimeZone.formatOffset(offset).replace(":", "");
     }
 
     /** Returns the offset of each period that has abbreviation, by the start of the period. */
     NavigableMap<Long, Integer> findOffsets(String abbreviation) {
         NavigableMap<Long, Integer> offsets = new TreeMap<>();
-        for (long start = Integer.MIN_VALUE * 4L; start < LAST_RULE_SECONDS; start = findNextTransition(start)) {
+        for (long start = FIRST_RULE_SECONDS; start < LAST_RULE_SECONDS; start = findNextTransition(start)) {
             if (getAbbreviation(start).equals(abbreviation)) {
                 offsets.put(start, getOffsetSeconds(start));
             }

@@ -77,11 +77,14 @@ public final class FunctionCatalog {
                     .withHint("Could not choose a best candidate function. You might need to add explicit type casts.");
         }
         String nearName = overloads.isEmpty() ? findNearName(name) : null;
+        String spelling = ForeignFunctions.findSpelling(name);
         throw new NyalaException(UNDEFINED_FUNCTION, call + " does not exist")
                 .withHint(
-                        nearName != null
-                                ? "Perhaps you meant the function \"" + nearName + "\"."
-                                : "No function matches the given name and argument types. You might need to add explicit type casts.");
+                        spelling != null
+                                ? "Use " + spelling + "."
+                                : nearName != null
+                                        ? "Perhaps you meant the function \"" + nearName + "\"."
+                                        : "No function matches the given name and argument types. You might need to add explicit type casts.");
     }
 
     public static Expression resolveOperator(String symbol, List<Expression> operands) {

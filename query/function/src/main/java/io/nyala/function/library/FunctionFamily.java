@@ -64,6 +64,11 @@ public enum FunctionFamily {
     WINDOW(
             "Window functions",
             "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value"),
+    EXTENSION("Functions beyond PostgreSQL", """
+            if ifnull $try_cast great_circle_distance year quarter month week day hour minute second dayofmonth \
+            day_of_month dayofyear day_of_year weekofyear week_of_year isodow day_of_week isoyear year_of_week date_diff \
+            datediff time_bucket"""),
+    EXTENSION_AGGREGATE("Aggregates beyond PostgreSQL", "max_by arg_max min_by arg_min count_if countif median"),
     SESSION("Session and catalog", """
             version current_database current_catalog current_schema current_schemas current_user current_role user \
             session_user pg_backend_pid metadata_version current_setting set_config cancel_query has_load_label \
@@ -121,6 +126,8 @@ public enum FunctionFamily {
             case ORDERED_SET_AGGREGATE -> OrderedSetAggregates.FUNCTIONS;
             case APPROXIMATE_AGGREGATE -> ApproximateAggregates.FUNCTIONS;
             case WINDOW -> WindowFunctions.FUNCTIONS;
+            case EXTENSION -> ExtensionFunctions.FUNCTIONS;
+            case EXTENSION_AGGREGATE -> ExtensionAggregates.FUNCTIONS;
             case SESSION -> SessionFunctionFamily.FUNCTIONS;
         };
     }

@@ -23,6 +23,7 @@ import io.nyala.vector.Values;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntHash;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -142,6 +143,18 @@ final class OrderedSetAggregates {
                             Intervals.addIntervals((Interval) upper, Intervals.negateInterval(start)), proportion));
         }
         return (Double) lower + proportion * ((Double) upper - (Double) lower);
+    }
+
+    /** values is a private copy with at least one row. */
+    static Object findMedian(FlatVector values, DataType type) {
+        SortedValues sorted = sortValues(values, type, List.of(false));
+        Object lower = sorted.getValue((sorted.getCount() - 1) / 2);
+        Object upper = sorted.getValue(sorted.getCount() / 2);
+        return switch (lower) {
+            case BigDecimal number -> number.add((BigDecimal) upper).divide(BigDecimal.TWO);
+            case Long micros -> micros + (((Long) upper - micros + 1) >>> 1);
+            default -> lower.equals(upper) ? lower : interpolateValue(sorted, 0.5);
+        };
     }
 
     private static Object findMode(SortedValues values) {

@@ -16,6 +16,7 @@ import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
 import io.nyala.function.registry.Declarations;
 import io.nyala.vector.DataType;
+import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.PhysicalType;
 import io.nyala.vector.TypeKind;
@@ -44,6 +45,11 @@ final class RoundingFunctions {
                 .markInfallible();
         declareRounding(
                 "round(numeric, int4?) numeric", "Rounds to n decimals, half away from zero.", RoundingMode.HALF_UP);
+        FUNCTIONS
+                .declare("round(float8, int4) float8", "Rounds to n decimals, half away from zero.")
+                .markFallback()
+                .markInfallible()
+                .bindKernel(_ -> RoundingFunctions::roundDoubles);
         declareRounding("trunc(numeric, int4?) numeric", "Rounds toward zero to n decimals.", RoundingMode.DOWN);
         declareRounding("floor(numeric) numeric", "Rounds down.", RoundingMode.FLOOR);
         declareRounding("ceil ceiling(numeric) numeric", "Rounds up.", RoundingMode.CEILING);
@@ -137,6 +143,26 @@ final class RoundingFunctions {
                             arguments[0].nulls(),
                             rowCount);
         };
+    }
+
+    /** A value that is too large to scale has no decimals to round. */
+    private static FlatVector roundDoubles(FlatVector[] arguments, int rowCount) {
+        double[] values = Vectors.getDoubles(arguments[0]);
+        long[] scales = Vectors.getLongs(arguments[1]);
+        double[] result = new double[rowCount];
+        double factor = 1;
+        for (int row = 0; row < rowCount; row++) {
+            if (row == 0 || scales[row] != scales[row - 1]) {
+                factor = Math.pow(10, Math.abs((double) scales[row]));
+            }
+            double scaled = scales[row] < 0 ? values[row] / factor : values[row] * factor;
+            double rounded = Math.abs(scaled - Math.rint(scaled)) == 0.5
+                    ? scaled + Math.copySign(0.5, scaled)
+                    : Math.rint(scaled);
+            rounded = scales[row] >= 0 ? rounded / factor : rounded == 0 ? rounded : rounded * factor;
+            result[row] = Double.isFinite(rounded) ? rounded : values[row];
+        }
+        return new DoubleVector(result, Vectors.mergeNulls(arguments, rowCount), rowCount);
     }
 
     private static BigDecimal fitNumeric(BigDecimal value, int precision, int scale) {

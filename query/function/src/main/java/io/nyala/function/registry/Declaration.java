@@ -33,6 +33,7 @@ public final class Declaration {
     private boolean canFail = true;
     private boolean isInternal;
     private boolean comparesArguments;
+    private boolean isFallback;
     private @Nullable Function<List<Expression>, DataType> resultTypeRule;
     private @Nullable Function<List<Expression>, Expression> rewriter;
     private @Nullable Function<CallSite, ScalarKernel> kernelFactory;
@@ -72,6 +73,12 @@ public final class Declaration {
     /** The function implements special syntax, and the reference leaves it out. */
     public Declaration markInternal() {
         isInternal = true;
+        return this;
+    }
+
+    /** The overload extends a function of PostgreSQL, and applies only to calls that PostgreSQL's overloads do not accept. */
+    public Declaration markFallback() {
+        isFallback = true;
         return this;
     }
 
@@ -159,6 +166,10 @@ public final class Declaration {
 
     public boolean isInternal() {
         return isInternal;
+    }
+
+    public boolean isFallback() {
+        return isFallback;
     }
 
     public ScalarKernel createKernel(CallSite site) {

@@ -32,6 +32,7 @@ public final class OverloadResolver {
                 candidates.add(overload);
             }
         }
+        candidates = keepBest(candidates, overload -> overload.declaration().isFallback() ? 0 : 1);
         if (isOperator && types.size() == 2 && isUnknown(types.get(0)) != isUnknown(types.get(1))) {
             DataType knownType = types.get(isUnknown(types.get(0)) ? 1 : 0);
             candidates = keepBest(candidates, overload -> takesTwice(overload, knownType) ? 1 : 0);

@@ -59,7 +59,8 @@ final class ScaledCalls {
                 applyOperator(
                         "/", splitSum(parts, filter, sink), addCall("count", List.of(parts.value()), filter, sink));
             case "min", "max" -> splitExtreme(name, parts, filter, sink);
-            case "lag", "lead", "first_value", "last_value", "nth_value" -> splitRowAccess(name, arguments, sink);
+            case "lag", "lead", "first_value", "last_value", "nth_value" ->
+                splitRowAccess(name, arguments, filter, sink);
             default -> null;
         };
     }
@@ -93,7 +94,8 @@ final class ScaledCalls {
     }
 
     /** The calls of one window see its rows in the same order, so both parts come from the same row. */
-    private @Nullable Expression splitRowAccess(String name, List<Expression> arguments, Consumer<PartCall> sink) {
+    private @Nullable Expression splitRowAccess(
+            String name, List<Expression> arguments, @Nullable Column filter, Consumer<PartCall> sink) {
         List<ScaledValue> alternatives = ScaledValue.findAlignedParts(
                 Plans.filterList(arguments, argument -> argument.type().equals(DataType.NUMERIC)));
         if (alternatives == null) {
@@ -102,10 +104,10 @@ final class ScaledCalls {
         Expression scale = ScaledValue.findCommonScale(alternatives);
         if (scale == null) {
             scale = addCall(
-                    name, replaceValues(arguments, Plans.mapList(alternatives, ScaledValue::scale)), null, sink);
+                    name, replaceValues(arguments, Plans.mapList(alternatives, ScaledValue::scale)), filter, sink);
         }
         Column value =
-                addCall(name, replaceValues(arguments, Plans.mapList(alternatives, ScaledValue::value)), null, sink);
+                addCall(name, replaceValues(arguments, Plans.mapList(alternatives, ScaledValue::value)), filter, sink);
         return new ScaledValue(value, scale).toExpression();
     }
 

@@ -35,7 +35,10 @@ public record Query(
 
     public record NamedWindow(String name, WindowDefinition definition) {}
 
-    /** @param distinctOn the expressions of DISTINCT ON, with which isDistinct is false */
+    /**
+     * @param distinctOn the expressions of DISTINCT ON, with which isDistinct is false
+     * @param qualify the condition of QUALIFY, which filters after the window functions
+     */
     public record SelectBlock(
             boolean isDistinct,
             List<SqlExpression> distinctOn,
@@ -45,7 +48,8 @@ public record Query(
             List<GroupingElement> groupBy,
             boolean isGroupByDistinct,
             @Nullable SqlExpression having,
-            List<NamedWindow> windows)
+            List<NamedWindow> windows,
+            @Nullable SqlExpression qualify)
             implements Body {}
 
     public record ValuesList(List<List<SqlExpression>> rows, int position) implements Body {}
@@ -64,6 +68,9 @@ public record Query(
 
     /** One expression, a parenthesized list, or the empty set. */
     public record GroupingList(List<SqlExpression> expressions) implements GroupingElement {}
+
+    /** GROUP BY ALL: the select items that use a column and no aggregate. */
+    public record AllItems(int position) implements GroupingElement {}
 
     public record Rollup(List<GroupingList> lists) implements GroupingElement {}
 

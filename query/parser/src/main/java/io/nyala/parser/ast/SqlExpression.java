@@ -25,8 +25,16 @@ public sealed interface SqlExpression {
 
     record ColumnReference(List<String> parts, int position) implements SqlExpression {}
 
-    /** An asterisk, after the relation name qualifier unless that is empty. */
-    record Star(List<String> qualifier, int position) implements SqlExpression {}
+    /**
+     * An asterisk, after the relation name qualifier unless that is empty.
+     *
+     * @param excludedColumns the list of EXCLUDE, which only a select item can have
+     */
+    record Star(List<String> qualifier, List<ColumnReference> excludedColumns, int position) implements SqlExpression {
+        public Star(List<String> qualifier, int position) {
+            this(qualifier, List.of(), position);
+        }
+    }
 
     /** The keyword DEFAULT in the VALUES of an INSERT. */
     record DefaultValue(int position) implements SqlExpression {}
@@ -85,7 +93,12 @@ public sealed interface SqlExpression {
     /** @param fieldName null for (row).* */
     record FieldAccess(SqlExpression row, @Nullable String fieldName, int position) implements SqlExpression {}
 
-    record TypeCast(SqlExpression operand, TypeName type, int position) implements SqlExpression {}
+    /** @param isTry whether it is TRY_CAST, which gives NULL for a value that does not convert */
+    record TypeCast(SqlExpression operand, TypeName type, boolean isTry, int position) implements SqlExpression {
+        public TypeCast(SqlExpression operand, TypeName type, int position) {
+            this(operand, type, false, position);
+        }
+    }
 
     record Collate(SqlExpression operand, String collation, int position) implements SqlExpression {}
 
@@ -119,8 +132,10 @@ public sealed interface SqlExpression {
             List<String> argumentNames,
             List<SortItem> orderBy,
             boolean isWithinGroup,
+            boolean ignoresNulls,
             @Nullable SqlExpression filter,
             @Nullable WindowDefinition window) {
-        public static final CallOptions NONE = new CallOptions(false, false, List.of(), List.of(), false, null, null);
+        public static final CallOptions NONE =
+                new CallOptions(false, false, List.of(), List.of(), false, false, null, null);
     }
 }

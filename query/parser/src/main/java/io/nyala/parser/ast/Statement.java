@@ -9,9 +9,22 @@ public sealed interface Statement {
     /** SELECT, VALUES, TABLE or WITH. */
     record Select(Query query) implements Statement {}
 
-    /** @param columnNames empty if the statement lists none. DEFAULT VALUES is a source of one row without columns */
-    record Insert(QualifiedName table, List<String> columnNames, Query source, boolean isOverwrite)
+    /**
+     * INSERT INTO or INSERT OVERWRITE.
+     *
+     * @param columnNames empty if the statement lists none. DEFAULT VALUES is a source of one row without columns
+     * @param partitionValues the entries of the PARTITION clause
+     */
+    record Insert(
+            QualifiedName table,
+            List<String> columnNames,
+            List<PartitionValue> partitionValues,
+            Query source,
+            boolean isOverwrite)
             implements Statement {}
+
+    /** @param value null if one of the last columns of the source supplies the value */
+    record PartitionValue(String columnName, @Nullable SqlExpression value, int position) {}
 
     record Explain(Statement statement, boolean isAnalyze, boolean isVerbose) implements Statement {}
 

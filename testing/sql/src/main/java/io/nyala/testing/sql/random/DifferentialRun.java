@@ -1,7 +1,5 @@
 package io.nyala.testing.sql.random;
 
-import java.util.regex.Pattern;
-import java.util.regex.MatchResult;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.testing.sql.OutcomeComparison;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Runs seeded random queries over one seeded schema on Nyala and PostgreSQL, and collects the differences. */
@@ -35,18 +35,19 @@ public final class DifferentialRun {
             OptionalRule.REORDER_JOINS);
 
     /** Three of them change their offset near a generated timestamp. */
-private static final List<String> TIME_ZONES = List.of("UTC", "America/New_York", "Europe/Berlin", "Asia/Tokyo", "Asia/Kathmandu", "America/Havana");
+    private static final List<String> TIME_ZONES =
+            List.of("UTC", "America/New_York", "Europe/Berlin", "Asia/Tokyo", "Asia/Kathmandu", "America/Havana");
 
-private static final Pattern INTEGER_LITERAL = Pattern.compile("(?<![\\w)])\\(-?\\d\\)");
+    private static final Pattern INTEGER_LITERAL = Pattern.compile("(?<![\\w)])\\(-?\\d\\)");
 
-/**
- * A way to run a query.
- *
- * @param setup statements that define a view or a prepared statement, and set the time zone
- */
-private record Invocation(List<String> setup, String sql, boolean isOrdered) {}
+    /**
+     * A way to run a query.
+     *
+     * @param setup statements that define a view or a prepared statement, and set the time zone
+     */
+    private record Invocation(List<String> setup, String sql, boolean isOrdered) {}
 
-private final Connection nyala;
+    private final Connection nyala;
     private final Connection postgres;
     private final long schemaSeed;
 
@@ -67,7 +68,7 @@ private final Connection nyala;
         for (long seed = schemaSeed << 32; comparedCount < queryCount; seed++) {
             QueryGenerator.GeneratedQuery query = new QueryGenerator(schema, seed).generateStatement();
             Invocation invocation = chooseInvocation(new Choices(-seed), query);
-QueryOutcome expected = executeInvocation(postgres, invocation);
+            QueryOutcome expected = executeInvocation(postgres, invocation);
             if (expected.isError()) {
                 // For example, PostgreSQL refuses a FULL JOIN without an equality, and times out on a huge join.
                 if (postgres.isClosed()) {
@@ -80,11 +81,17 @@ QueryOutcome expected = executeInvocation(postgres, invocation);
             for (String disabledRules : List.of("", chooseDisabledRules(new Choices(~seed), query))) {
                 LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = '" + disabledRules + "'");
                 QueryOutcome actual = executeInvocation(nyala, invocation);
-String difference = OutcomeComparison.findDifference(expected, actual, invocation.isOrdered());
+                String difference = OutcomeComparison.findDifference(expected, actual, invocation.isOrdered());
                 if (OUT_OF_MEMORY.equals(actual.sqlState()) && query.readsLargeTables() && !disabledRules.isEmpty()) {
                     outOfMemoryCount++;
                 } else if (difference != null) {
-                    differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s; %s;".formatted(difference, schemaSeed, disabledRules, String.join("; ", invocation.setup()), invocation.sql()));
+                    differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s; %s;"
+                            .formatted(
+                                    difference,
+                                    schemaSeed,
+                                    disabledRules,
+                                    String.join("; ", invocation.setup()),
+                                    invocation.sql()));
                     break;
                 }
             }
@@ -93,29 +100,45 @@ String difference = OutcomeComparison.findDifference(expected, actual, invocatio
     }
 
     /** A view or a prepared statement is defined in one time zone, and runs in another. */
-private static Invocation chooseInvocation(Choices choices, QueryGenerator.GeneratedQuery query) {
-String setFirstZone = "SET TIME ZONE '" + choices.chooseFrom(TIME_ZONES) + "'";
-String setSecondZone = "SET TIME ZONE '" + choices.chooseFrom(TIME_ZONES) + "'";
-if (choices.chooseWithPercent(10)) {
-return new Invocation(List.of(setFirstZone, "DROP VIEW IF EXISTS v; CREATE VIEW v AS " + query.sql(), setSecondZone), "SELECT * FROM v", false);
-} else if (choices.chooseWithPercent(15)) {
-String argument = INTEGER_LITERAL.matcher(query.sql()).results().map(MatchResult::group).findFirst().orElse("(0)");
-String definition = "PREPARE p (integer) AS " + INTEGER_LITERAL.matcher(query.sql()).replaceAll(literal -> literal.group().equals(argument) ? "(\\$1)" : "$0");
-return new Invocation(List.of(setFirstZone, "DEALLOCATE ALL", definition, setSecondZone), "EXECUTE p " + argument, query.isOrdered());
-}
-return new Invocation(List.of(setFirstZone), query.sql(), query.isOrdered());
-}
+    private static Invocation chooseInvocation(Choices choices, QueryGenerator.GeneratedQuery query) {
+        String setFirstZone = "SET TIME ZONE '" + choices.chooseFrom(TIME_ZONES) + "'";
+        String setSecondZone = "SET TIME ZONE '" + choices.chooseFrom(TIME_ZONES) + "'";
+        if (choices.chooseWithPercent(10)) {
+            return new Invocation(
+                    List.of(setFirstZone, "DROP VIEW IF EXISTS v; CREATE VIEW v AS " + query.sql(), setSecondZone),
+                    "SELECT * FROM v",
+                    false);
+        } else if (choices.chooseWithPercent(15)) {
+            String argument = INTEGER_LITERAL
+                    .matcher(query.sql())
+                    .results()
+                    .map(MatchResult::group)
+                    .findFirst()
+                    .orElse("(0)");
+            String definition = "PREPARE p (integer) AS "
+                    + INTEGER_LITERAL
+                            .matcher(query.sql())
+                            .replaceAll(literal -> literal.group().equals(argument) ? "(\\$1)" : "$0");
+            return new Invocation(
+                    List.of(setFirstZone, "DEALLOCATE ALL", definition, setSecondZone),
+                    "EXECUTE p " + argument,
+                    query.isOrdered());
+        }
+        return new Invocation(List.of(setFirstZone), query.sql(), query.isOrdered());
+    }
 
-/** Returns the first error, or else the result of the query. */
-private static QueryOutcome executeInvocation(Connection connection, Invocation invocation) {
-for (String statement : invocation.setup()) {
-QueryOutcome outcome = QueryOutcome.executeStatement(connection, statement);
-if (outcome.isError()) { return outcome; }
-}
-return QueryOutcome.executeStatement(connection, invocation.sql());
-}
+    /** Returns the first error, or else the result of the query. */
+    private static QueryOutcome executeInvocation(Connection connection, Invocation invocation) {
+        for (String statement : invocation.setup()) {
+            QueryOutcome outcome = QueryOutcome.executeStatement(connection, statement);
+            if (outcome.isError()) {
+                return outcome;
+            }
+        }
+        return QueryOutcome.executeStatement(connection, invocation.sql());
+    }
 
-private void loadSchema(RandomSchema schema) throws SQLException {
+    private void loadSchema(RandomSchema schema) throws SQLException {
         List<String> statements = new ArrayList<>(List.of(
                 "DROP SCHEMA IF EXISTS random_" + schemaSeed + " CASCADE",
                 "CREATE SCHEMA random_" + schemaSeed,

@@ -49,11 +49,12 @@ final class ExpressionGenerator {
     }
 
     /** Returns a call that yields up to a few integers. */
-String generateSetCall() {
-return fillTemplate(choices.chooseFrom("unnest($a)", "generate_series(1, $i % 4)", "(unnest(ARRAY[$i, 2]) + 1)"), 0);
-}
+    String generateSetCall() {
+        return fillTemplate(
+                choices.chooseFrom("unnest($a)", "generate_series(1, $i % 4)", "(unnest(ARRAY[$i, 2]) + 1)"), 0);
+    }
 
-String generateCondition() {
+    String generateCondition() {
         return generateCondition(choices.chooseBelow(3));
     }
 
@@ -173,7 +174,10 @@ String generateCondition() {
                         "substr($t, 1, 2)",
                         "left($t, $i::integer)",
                         "$i::text",
-                        "$d::text", "$s::text", "to_char($s::timestamptz, 'DD HH24:MI TZ')", "to_char($n, 'FM990.9S')",
+                        "$d::text",
+                        "$s::text",
+                        "to_char($s::timestamptz, 'DD HH24:MI TZ')",
+                        "to_char($n, 'FM990.9S')",
                         "$n::text",
                         "$f::text",
                         "$v::text",
@@ -192,7 +196,10 @@ String generateCondition() {
                         "($s + INTERVAL '1 month')",
                         "($d - INTERVAL '90 minutes')",
                         "date_trunc('day', $s)",
-                        "($s + $v)", "$d::timestamptz", "($s AT TIME ZONE 'MSK')", "($s AT TIME ZONE 'America/Chicago')");
+                        "($s + $v)",
+                        "$d::timestamptz",
+                        "($s AT TIME ZONE 'MSK')",
+                        "($s AT TIME ZONE 'America/Chicago')");
             case INTERVAL -> choices.chooseFrom("($v + $v)", "(- $v)", "($v * ($i % 3))");
             case ARRAY -> choices.chooseFrom("ARRAY[$i, $i]::bigint[]", "($a || $a)", "$a[2:3]");
             case BOOLEAN ->
@@ -206,7 +213,9 @@ String generateCondition() {
                         "($i < $n)",
                         "($n = $f)",
                         "($d <= $s)",
-                        "($s::date = $d)", "($s >= '2026-01-31')", "($n IN (0.25::real, $i, 1))",
+                        "($s::date = $d)",
+                        "($s >= '2026-01-31')",
+                        "($n IN (0.25::real, $i, 1))",
                         "(($i, $t) < ($i, $t))",
                         "(($i, $b) IN ((1, true), ($i, $b)))",
                         "($i = ANY (ARRAY[$i, $i]))",

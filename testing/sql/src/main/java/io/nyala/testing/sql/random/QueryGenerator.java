@@ -135,7 +135,9 @@ final class QueryGenerator {
     }
 
     private String generateBody(List<ValueType> types, List<TypedSql> outerColumns) {
-        if (aliasCount < 8 && choices.chooseWithPercent(6)) { return generateDistinctOn(types, outerColumns); }
+        if (aliasCount < 8 && choices.chooseWithPercent(6)) {
+            return generateDistinctOn(types, outerColumns);
+        }
         if (tableBudget < 2 || !choices.chooseWithPercent(15)) {
             return generateSelect(types, outerColumns, false);
         }
@@ -146,19 +148,22 @@ final class QueryGenerator {
     }
 
     /** Sorts by all input columns, so that ties are equal rows. */
-private String generateDistinctOn(List<ValueType> types, List<TypedSql> outerColumns) {
-List<String> items = new ArrayList<>();
-List<String> sortKeys = new ArrayList<>();
-for (ValueType type : types) {
-String column = "a.c" + items.size();
-boolean isSet = type == ValueType.INTEGER && choices.chooseWithPercent(50);
-items.add((isSet ? "generate_series(" + column + " % 3, 1)" : column) + " AS c" + items.size());
-sortKeys.add(column + chooseDirection(choices));
-}
-return normalizeOutputs("SELECT * FROM (SELECT DISTINCT ON (a.c0) " + String.join(", ", items) + " FROM (" + generateQuery(types, outerColumns) + ") a ORDER BY " + String.join(", ", sortKeys) + ") b", types);
-}
+    private String generateDistinctOn(List<ValueType> types, List<TypedSql> outerColumns) {
+        List<String> items = new ArrayList<>();
+        List<String> sortKeys = new ArrayList<>();
+        for (ValueType type : types) {
+            String column = "a.c" + items.size();
+            boolean isSet = type == ValueType.INTEGER && choices.chooseWithPercent(50);
+            items.add((isSet ? "generate_series(" + column + " % 3, 1)" : column) + " AS c" + items.size());
+            sortKeys.add(column + chooseDirection(choices));
+        }
+        return normalizeOutputs(
+                "SELECT * FROM (SELECT DISTINCT ON (a.c0) " + String.join(", ", items) + " FROM ("
+                        + generateQuery(types, outerColumns) + ") a ORDER BY " + String.join(", ", sortKeys) + ") b",
+                types);
+    }
 
-private String generateSelect(List<ValueType> types, List<TypedSql> outerColumns, boolean isSingleRow) {
+    private String generateSelect(List<ValueType> types, List<TypedSql> outerColumns, boolean isSingleRow) {
         Source source = generateSource(outerColumns);
         ExpressionGenerator inputExpressions = createExpressions(source.columns(), outerColumns);
         List<String> conditions = new ArrayList<>();
@@ -201,14 +206,19 @@ private String generateSelect(List<ValueType> types, List<TypedSql> outerColumns
             calls.addAll(0, generateWithoutSubqueries(windowCalls));
         }
         ExpressionGenerator outputs = createExpressions(values, outerColumns);
-        Supplier<String> selectList = () -> generateSelectList(types, calls, outputs, isSingleRow || isGrouped, !isSingleRow);
+        Supplier<String> selectList =
+                () -> generateSelectList(types, calls, outputs, isSingleRow || isGrouped, !isSingleRow);
         String tail = (isGrouped ? generateWithoutSubqueries(selectList) : selectList.get()) + clauses;
         return choices.chooseWithPercent(12) ? normalizeOutputs("SELECT DISTINCT " + tail, types) : "SELECT " + tail;
     }
 
     /** Uses each call at most once, and the first one in any case if mustUseCall. */
     private String generateSelectList(
-            List<ValueType> types, List<TypedSql> calls, ExpressionGenerator outputs, boolean mustUseCall, boolean canReturnSets) {
+            List<ValueType> types,
+            List<TypedSql> calls,
+            ExpressionGenerator outputs,
+            boolean mustUseCall,
+            boolean canReturnSets) {
         List<TypedSql> unusedCalls = new ArrayList<>(calls);
         List<String> items = new ArrayList<>();
         for (ValueType type : types) {
@@ -222,7 +232,9 @@ private String generateSelect(List<ValueType> types, List<TypedSql> outerColumns
                 value = call.text();
             } else if (mustUseCall && items.isEmpty()) {
                 value = "CASE WHEN " + calls.getLast().text() + " IS NOT NULL THEN " + value + " END";
-            } else if (canReturnSets && type == ValueType.INTEGER && choices.chooseWithPercent(12)) { value = outputs.generateSetCall(); }
+            } else if (canReturnSets && type == ValueType.INTEGER && choices.chooseWithPercent(12)) {
+                value = outputs.generateSetCall();
+            }
             items.add(value + " AS c" + items.size());
         }
         return String.join(", ", items);
@@ -258,8 +270,11 @@ private String generateSelect(List<ValueType> types, List<TypedSql> outerColumns
             return " GROUP BY " + list;
         }
         TypedSql key = choices.chooseFrom(keys);
-calls.addFirst(new TypedSql(choices.chooseFrom("rank(", "dense_rank(") + key.text() + ") WITHIN GROUP (ORDER BY " + key.text() + chooseDirection(choices) + ")", ValueType.INTEGER));
-calls.add(new TypedSql("GROUPING(" + list + ")", ValueType.INTEGER));
+        calls.addFirst(new TypedSql(
+                choices.chooseFrom("rank(", "dense_rank(") + key.text() + ") WITHIN GROUP (ORDER BY " + key.text()
+                        + chooseDirection(choices) + ")",
+                ValueType.INTEGER));
+        calls.add(new TypedSql("GROUPING(" + list + ")", ValueType.INTEGER));
         return " GROUP BY "
                 + choices.chooseFrom(
                         "ROLLUP (" + list + ")", "CUBE (" + list + ")", "GROUPING SETS (" + list + ", (" + list + "))");

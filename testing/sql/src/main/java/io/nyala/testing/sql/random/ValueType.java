@@ -51,34 +51,41 @@ enum ValueType {
                         : "(" + (choices.chooseBelow(24) - 6) * 0.25 + ")::float8";
             case TEXT -> "'" + choices.chooseFrom(WORDS) + "'::text";
             case DATE -> "DATE '" + LocalDate.of(2026, 1, 28).plusDays(choices.chooseBelow(8)) + "'";
-            case TIMESTAMP -> choices.chooseFrom("TIMESTAMP '", "TIMESTAMP '", "TIMESTAMPTZ '")
-+ (choices.chooseWithPercent(15) ? choices.chooseFrom("2026-03-08", "2026-03-29", "2026-11-01") : LocalDate.of(2026, 1, 30).plusDays(choices.chooseBelow(3)))
-+ choices.chooseFrom(" 00:00'", " 00:00'", " 02:30'", " 06:30'", " 23:59:59.5'");
+            case TIMESTAMP ->
+                choices.chooseFrom("TIMESTAMP '", "TIMESTAMP '", "TIMESTAMPTZ '")
+                        + (choices.chooseWithPercent(15)
+                                ? choices.chooseFrom("2026-03-08", "2026-03-29", "2026-11-01")
+                                : LocalDate.of(2026, 1, 30).plusDays(choices.chooseBelow(3)))
+                        + choices.chooseFrom(" 00:00'", " 00:00'", " 02:30'", " 06:30'", " 23:59:59.5'");
             case BOOLEAN -> choices.chooseFrom("true", "false");
-            case INTERVAL -> choices.chooseWithPercent(20) ? generateIntervalWithFields(choices) : "INTERVAL '"
-                        + choices.chooseFrom(
-                                "0",
-                                "1 day",
-                                "1 day",
-                                "24 hours",
-                                "24 hours",
-                                "-2 days",
-                                "-48 hours",
-                                "1 minute",
-                                "1 day 2 minutes")
-                        + "'";
+            case INTERVAL ->
+                choices.chooseWithPercent(20)
+                        ? generateIntervalWithFields(choices)
+                        : "INTERVAL '"
+                                + choices.chooseFrom(
+                                        "0",
+                                        "1 day",
+                                        "1 day",
+                                        "24 hours",
+                                        "24 hours",
+                                        "-2 days",
+                                        "-48 hours",
+                                        "1 minute",
+                                        "1 day 2 minutes")
+                                + "'";
             case ARRAY -> "'{" + choices.chooseFrom("", "1", "2", "1,2", "2,1", "1,NULL", "3,3,3") + "}'::bigint[]";
         };
     }
 
     /** Returns a literal in which the unit of a number depends on its neighbor or on the field range. */
-private static String generateIntervalWithFields(Choices choices) {
-return choices.chooseFrom(
-"INTERVAL '1 day 2' " + choices.chooseFrom("HOUR", "MINUTE", "DAY TO SECOND"),
-"INTERVAL '" + choices.chooseFrom("1 2:03", "-1 24 hours", "1.5", "24") + "' " + choices.chooseFrom("", "DAY", "DAY TO HOUR", "MINUTE TO SECOND"));
-}
+    private static String generateIntervalWithFields(Choices choices) {
+        return choices.chooseFrom(
+                "INTERVAL '1 day 2' " + choices.chooseFrom("HOUR", "MINUTE", "DAY TO SECOND"),
+                "INTERVAL '" + choices.chooseFrom("1 2:03", "-1 24 hours", "1.5", "24") + "' "
+                        + choices.chooseFrom("", "DAY", "DAY TO HOUR", "MINUTE TO SECOND"));
+    }
 
-boolean hasEqualRepresentations() {
+    boolean hasEqualRepresentations() {
         return this == NUMERIC || this == DOUBLE || this == INTERVAL;
     }
 

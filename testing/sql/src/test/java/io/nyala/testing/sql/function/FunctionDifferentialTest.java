@@ -73,11 +73,13 @@ class FunctionDifferentialTest {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"SESSION", "WINDOW", "APPROXIMATE_AGGREGATE"})
+            names = {"SESSION", "WINDOW", "APPROXIMATE_AGGREGATE", "EXTENSION", "EXTENSION_AGGREGATE"})
     void everyOverloadMatches(FunctionFamily family) {
         for (String name : family.getNames()) {
             for (Overload overload : family.getDeclarations().getOverloads(name)) {
-                if (!name.matches(SKIPPED_NAMES) && !overload.declaration().isVolatile()) {
+                if (!name.matches(SKIPPED_NAMES)
+                        && !overload.declaration().isVolatile()
+                        && !overload.declaration().isFallback()) {
                     int typeChoiceCount = overload.declaration().getSignature().matches(".*(numeric|any|T).*") ? 4 : 1;
                     IntStream.range(0, typeChoiceCount).forEach(_ -> compareOverload(overload, chooseTypes(overload)));
                 }

@@ -107,8 +107,7 @@ class FrontEndFuzzTest {
         if (parsed.statement() instanceof Statement.Select select) {
             analyzer.analyzeQuery(select.query());
         } else if (parsed.statement() instanceof Statement.Insert insert) {
-            analyzer.analyzeInsertSource(
-                    snapshot.findTable(TABLE_ID + 1).orElseThrow(), insert.columnNames(), insert.source());
+            analyzer.analyzeInsertSource(snapshot.findTable(TABLE_ID + 1).orElseThrow(), insert);
         }
     }
 
