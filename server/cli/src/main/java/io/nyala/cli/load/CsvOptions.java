@@ -1,5 +1,7 @@
 package io.nyala.cli.load;
 
+import io.nyala.coordinator.inference.TextNotation;
+import io.nyala.coordinator.inference.TextNotation.DateOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -9,12 +11,6 @@ import picocli.CommandLine.Option;
 
 /** What a CSV file cannot say about itself. */
 final class CsvOptions {
-    /** The order of the fields of a date such as 01/02/2026. */
-    enum DateOrder {
-        dmy,
-        mdy
-    }
-
     /** What a quoted NULL marker in a text column means. */
     enum QuotedNull {
         NULL,
@@ -74,6 +70,10 @@ final class CsvOptions {
             description = "How to read dates that end with the year: dmy or mdy.")
     @Nullable
     DateOrder dateOrder;
+
+    TextNotation getNotation() {
+        return new TextNotation(nullMarkers, hasDecimalComma, dateOrder);
+    }
 
     Charset getEncoding() {
         return Objects.requireNonNullElse(encoding, StandardCharsets.UTF_8);

@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.format.OutputBuffer;
+import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.metadata.Column;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.vector.TypeKind;
@@ -30,7 +31,7 @@ final class CsvRowEncoder {
 
     private final CsvLayout layout;
     private final CsvOptions options;
-    private final CsvValues values;
+    private final TextNotation notation;
     private final List<Source> sources = new ArrayList<>();
     private final boolean hasTypedField;
     private volatile boolean hasQuotedNull;
@@ -40,7 +41,7 @@ final class CsvRowEncoder {
     CsvRowEncoder(CsvLayout layout, TargetTable table, Map<Column, Object> directoryTexts, CsvOptions options) {
         this.layout = layout;
         this.options = options;
-        values = new CsvValues(options);
+        notation = options.getNotation();
         Map<Column, Integer> indexes = ColumnMatcher.matchNames(layout.names(), table.columns());
         table.coverage().checkInputNames(layout.names(), indexes.values());
         for (Column column : table.columns()) {
@@ -91,8 +92,8 @@ final class CsvRowEncoder {
                     .withHint("Name the file's encoding, such as --encoding windows-1252.");
         }
         String text = source.isText && (isQuoted || !layout.isPadded()) ? field : field.strip();
-        if (!values.isNullMarker(text)) {
-            return values.normalizeValue(source.column.type(), text);
+        if (!notation.isNullMarker(text)) {
+            return notation.normalizeValue(source.column.type(), text);
         } else if (isQuoted && source.isText) {
             return isQuotedMarkerNull(row) ? null : text;
         } else if (!isQuoted && !hasUnquotedNull) {

@@ -3,8 +3,10 @@ package io.nyala.cli.load;
 import io.nyala.cli.ConnectionOptions;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.inference.TableInference;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Column;
+import io.nyala.parquet.footer.FileSchema;
 import io.nyala.storage.StorageErrors;
 import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.ColumnMatcher;
@@ -160,9 +162,30 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     private String inferTable(List<InputFile> files, String sqlName, ColumnCoverage coverage) {
-        TableInference inference = new TableInference(csvOptions, coverage);
-        files.forEach(inference::addFile);
-        return inference.createStatement(sqlName, partitionKey);
+        TableInference inference = new TableInference(csvOptions.getNotation(), coverage);
+        for (InputFile file : files) {
+            try {
+                FileSchema schema = file.parquetSchema();
+                if (schema == null) {
+                    new CsvInference(csvOptions, coverage, inference).addFile(file);
+                } else {
+                    inference.addParquetSchema(schema);
+                }
+                inference.addDirectories(file.pathInTree());
+            } catch (IOException | NyalaException e) {
+                throw StorageErrors.addFileName(file.name(), e);
+            }
+        }
+        String columns = inference.getColumns().stream()
+                .map(column -> SqlQuoting.quoteIdentifier(column.name()) + " " + column.type())
+                .collect(Collectors.joining(", "));
+        String key = (partitionKey.isEmpty()
+                        ? inference.getPartitionKey().stream()
+                        : partitionKey.stream().map(ColumnMatcher::normalizeName))
+                .map(SqlQuoting::quoteIdentifier)
+                .collect(Collectors.joining(", "));
+        return "CREATE TABLE " + sqlName + " (" + columns + ")"
+                + (key.isEmpty() ? "" : " PARTITIONED BY (" + key + ")");
     }
 
     private long sendFiles(Connection connection, TargetTable table, List<InputFile> files, PrintWriter progressOutput)

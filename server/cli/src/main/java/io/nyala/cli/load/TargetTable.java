@@ -38,6 +38,6 @@ record TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage
     Map<Column, Object> getDirectoryTexts(InputFile file, CsvOptions options) {
         PartitionPath.checkNames(file.pathInTree(), columns, coverage);
         return PartitionPath.parseValues(
-                PartitionPath.parseAssignments(file.name()), columns, new CsvValues(options)::normalizeDirectoryValue);
+                PartitionPath.parseAssignments(file.name()), columns, options.getNotation()::normalizeDirectoryValue);
     }
 }

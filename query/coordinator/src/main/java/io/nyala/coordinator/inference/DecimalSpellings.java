@@ -1,4 +1,4 @@
-package io.nyala.cli.load;
+package io.nyala.coordinator.inference;
 
 import io.nyala.vector.DataType;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;

@@ -1,22 +1,18 @@
-package io.nyala.cli.load;
+package io.nyala.coordinator.inference;
 
-import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.TypeCoercion;
 import io.nyala.function.expression.Expression;
-import io.nyala.function.text.SqlQuoting;
+import io.nyala.metadata.Column;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.ValueFormat;
-import io.nyala.storage.StorageErrors;
 import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.storage.external.PartitionPath;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,52 +21,51 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
-/** Derives the table that --create makes: the union of all files' columns, partitioned by their directories. */
-final class TableInference {
-    private final CsvOptions options;
+/** Derives a table from files: the union of their columns, partitioned by their column=value directories. */
+public final class TableInference {
+    private final TextNotation notation;
     private final ColumnCoverage coverage;
     private final Set<String> columnNames = new LinkedHashSet<>();
     private final Set<String> directoryNames = new LinkedHashSet<>();
     private final Map<String, DataType> parquetTypes = new HashMap<>();
     private final Map<String, TextTypeInference> textTypes = new HashMap<>();
 
-    TableInference(CsvOptions options, ColumnCoverage coverage) {
-        this.options = options;
+    /** @param coverage lists the columns to leave out, and is told why a column is text */
+    public TableInference(TextNotation notation, ColumnCoverage coverage) {
+        this.notation = notation;
         this.coverage = coverage;
     }
 
-    void addFile(InputFile file) {
-        try {
-            FileSchema schema = file.parquetSchema();
-            if (schema == null) {
-                addCsvFile(file);
-            } else {
-                addParquetSchema(schema);
+    /** @param pathInTree a file's path below the root of the tree, separated by slashes */
+    public void addDirectories(String pathInTree) {
+        PartitionPath.parseAssignments(pathInTree).forEach(this::addDirectory);
+    }
+
+    /** Adds the columns of one text file, with an inference for each of fileNames. */
+    public void addTextColumns(List<String> fileNames, List<TextTypeInference> inferences) {
+        List<String> names = getColumnNames(fileNames);
+        for (int index = 0; index < names.size(); index++) {
+            if (!coverage.isListed(names.get(index))) {
+                columnNames.add(names.get(index));
+                getTextType(names.get(index)).mergeInference(inferences.get(index), false);
             }
-            PartitionPath.parseAssignments(file.pathInTree()).forEach(this::addDirectory);
-        } catch (IOException | NyalaException e) {
-            throw StorageErrors.addFileName(file.name(), e);
         }
     }
 
-    /** @param partitionKey empty for the directories' columns */
-    String createStatement(String tableName, List<String> partitionKey) {
+    /** Returns nullable columns, whose ids count from 1. Those of the directories come last. */
+    public List<Column> getColumns() {
         columnNames.addAll(directoryNames);
         if (columnNames.isEmpty()) {
             throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "the files have no column to load");
         }
-        String columns = columnNames.stream()
-                .map(name -> SqlQuoting.quoteIdentifier(name) + " " + chooseType(name))
-                .collect(Collectors.joining(", "));
-        String key = (partitionKey.isEmpty()
-                        ? directoryNames.stream()
-                        : partitionKey.stream().map(ColumnMatcher::normalizeName))
-                .map(SqlQuoting::quoteIdentifier)
-                .collect(Collectors.joining(", "));
-        return "CREATE TABLE " + tableName + " (" + columns + ")"
-                + (key.isEmpty() ? "" : " PARTITIONED BY (" + key + ")");
+        List<Column> columns = new ArrayList<>();
+        columnNames.forEach(name -> columns.add(new Column(columns.size() + 1, name, chooseType(name), false)));
+        return columns;
+    }
+
+    public List<String> getPartitionKey() {
+        return List.copyOf(directoryNames);
     }
 
     private DataType chooseType(String name) {
@@ -109,7 +104,7 @@ final class TableInference {
         }
     }
 
-    private void addParquetSchema(FileSchema schema) {
+    public void addParquetSchema(FileSchema schema) {
         List<String> names =
                 getColumnNames(schema.columns().stream().map(FileColumn::name).toList());
         for (int index = 0; index < names.size(); index++) {
@@ -123,7 +118,8 @@ final class TableInference {
                             .filter(FileColumn.Unsupported.class::isInstance)
                             .map(FileColumn::name)
                             .collect(Collectors.joining(","));
-                    throw e.withHint("Add --exclude-column " + nestedNames + " to load the rest of the file.");
+                    throw e.withHint("To load the rest of the file, add --exclude-column " + nestedNames
+                            + " or the option EXCLUDE_COLUMNS.");
                 }
                 columnNames.add(name);
                 if (column.isList() || column.scalar().format() != ValueFormat.ALWAYS_NULL) {
@@ -133,45 +129,8 @@ final class TableInference {
         }
     }
 
-    private void addCsvFile(InputFile file) throws IOException {
-        CsvLayout layout = CsvLayout.detectLayout(file, List.of(), options);
-        for (String name : layout.names()) {
-            if (!options.hasHeader && name.matches("[-+]?\\d[-+\\d.,:/ TZ]*")) {
-                throw CsvRecords.createError(layout.headerLine(), "\"" + name + "\" could be a column name or a value")
-                        .withHint("Use --header or --no-header.");
-            }
-        }
-        List<String> names = getColumnNames(layout.names());
-        List<TextTypeInference> inferences =
-                names.stream().map(_ -> new TextTypeInference(options)).toList();
-        int[] fieldIndexes = IntStream.range(0, names.size())
-                .filter(index -> !coverage.isListed(names.get(index)))
-                .toArray();
-        try (CsvRecords records = layout.openRecords(file, Files.newInputStream(file.path()), options)) {
-            for (Row row = records.readRow(); row != null; row = records.readRow()) {
-                if (layout.acceptRow(row, options)) {
-                    addFields(row, fieldIndexes, names, inferences);
-                }
-            }
-        }
-        for (int index : fieldIndexes) {
-            columnNames.add(names.get(index));
-            getTextType(names.get(index)).mergeInference(inferences.get(index), false);
-        }
-    }
-
-    private static void addFields(Row row, int[] fieldIndexes, List<String> names, List<TextTypeInference> inferences) {
-        for (int index : fieldIndexes) {
-            try {
-                inferences.get(index).addField(row.fields()[index]);
-            } catch (NyalaException e) {
-                throw CsvRecords.addPosition(row.lineNumber(), names.get(index), e);
-            }
-        }
-    }
-
     private TextTypeInference getTextType(String name) {
-        return textTypes.computeIfAbsent(name, _ -> new TextTypeInference(options));
+        return textTypes.computeIfAbsent(name, _ -> new TextTypeInference(notation));
     }
 
     /** Names that differ only in case keep their spelling. */

@@ -1,8 +1,9 @@
-package io.nyala.cli.load;
+package io.nyala.coordinator.inference;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.vector.DataType;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rewrites CSV fields and the values of directory names into the notation that the server parses. It refuses a value
  * that could mean two things.
+ *
+ * @param nullMarkers the texts that mean NULL, besides the empty one
+ * @param dateOrder null makes a date that ends with the year an error
  */
-final class CsvValues {
+public record TextNotation(
+        List<String> nullMarkers,
+        boolean hasDecimalComma,
+        @Nullable DateOrder dateOrder) {
+    public static final TextNotation DEFAULT = new TextNotation(List.of(), false, null);
+
     private static final Pattern COMMA_NUMBER =
             Pattern.compile("[-+]?(\\d+|[1-9]\\d{0,2}([. \u00A0\u202F]\\d{3})+)(,\\d+)?([eE][-+]?\\d+)?");
 
@@ -22,24 +31,23 @@ final class CsvValues {
     private static final Pattern YEAR_LAST_DATE =
             Pattern.compile("(\\d{1,2})([/.-])(\\d{1,2})\\2(\\d{4}|\\d{1,2})(\\D.*)?");
 
-    private final CsvOptions options;
-
-    CsvValues(CsvOptions options) {
-        this.options = options;
+    /** The order of the fields of a date such as 01/02/2026. */
+    public enum DateOrder {
+        dmy,
+        mdy
     }
 
-    boolean isNullMarker(String text) {
-        return text.isEmpty() || options.nullMarkers.contains(text);
+    public boolean isNullMarker(String text) {
+        return text.isEmpty() || nullMarkers.contains(text);
     }
 
     /** Returns null for NULL. An empty directory value is text, since NULL has a marker of its own there. */
-    @Nullable
-    String normalizeDirectoryValue(DataType type, String text) {
-        return options.nullMarkers.contains(text) ? null : normalizeValue(type, text);
+    public @Nullable String normalizeDirectoryValue(DataType type, String text) {
+        return nullMarkers.contains(text) ? null : normalizeValue(type, text);
     }
 
     /** @param text no NULL marker, and without surrounding spaces unless type is a character type */
-    String normalizeValue(DataType type, String text) {
+    public String normalizeValue(DataType type, String text) {
         return switch (type.kind()) {
             case SMALLINT, INTEGER, BIGINT -> removeZeroFraction(normalizeNumber(text));
             case REAL, DOUBLE, NUMERIC -> normalizeNumber(text);
@@ -73,7 +81,7 @@ final class CsvValues {
     }
 
     private String normalizeNumber(String field) {
-        if (!options.hasDecimalComma) {
+        if (!hasDecimalComma) {
             return isGroupedNumber(field) ? field.replace(",", "") : field;
         } else if (isCommaNumber(field)) {
             return field.replaceAll("[. \u00A0\u202F]", "").replace(',', '.');
@@ -90,13 +98,13 @@ final class CsvValues {
             return field;
         } else if (date.group(4).length() < 4) {
             throw new NyalaException(SqlState.INVALID_DATETIME_FORMAT, "date \"" + field + "\" has no four-digit year");
-        } else if (options.dateOrder == null) {
+        } else if (dateOrder == null) {
             throw new NyalaException(
                             SqlState.INVALID_DATETIME_FORMAT,
                             "the order of day and month in \"" + field + "\" is not stated")
                     .withHint("Use --date-order dmy or --date-order mdy.");
         }
-        int monthGroup = options.dateOrder == CsvOptions.DateOrder.mdy ? 1 : 3;
+        int monthGroup = dateOrder == DateOrder.mdy ? 1 : 3;
         return "%s-%02d-%02d%s"
                 .formatted(
                         date.group(4),

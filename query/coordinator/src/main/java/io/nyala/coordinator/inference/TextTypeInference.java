@@ -1,4 +1,4 @@
-package io.nyala.cli.load;
+package io.nyala.coordinator.inference;
 
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.copy.ExactText;
@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Finds the narrowest type that holds every value of a CSV column or a directory level without changing one. */
-final class TextTypeInference {
+public final class TextTypeInference {
     private static final String DATE_SYNTAX = "\\d{4}([-/])\\d{1,2}\\1\\d{1,2}";
     private static final String TIME_SYNTAX = "\\d{1,2}:\\d{2}(:\\d{2}(\\.\\d+)?)?";
 
@@ -54,8 +54,7 @@ final class TextTypeInference {
         }
     }
 
-    private final CsvOptions options;
-    private final CsvValues values;
+    private final TextNotation notation;
     private final Set<Syntax> candidates = EnumSet.allOf(Syntax.class);
     private final LongSet seenShapes = new LongOpenHashSet();
     private final DecimalSpellings spellings = new DecimalSpellings();
@@ -69,9 +68,8 @@ final class TextTypeInference {
     /** Whether firstText has the syntax of a type that cannot hold it. */
     private boolean isFirstTextInvalid;
 
-    TextTypeInference(CsvOptions options) {
-        this.options = options;
-        values = new CsvValues(options);
+    public TextTypeInference(TextNotation notation) {
+        this.notation = notation;
     }
 
     boolean hasValue() {
@@ -79,32 +77,32 @@ final class TextTypeInference {
     }
 
     void addDirectoryValue(String text) {
-        if (!values.isNullMarker(text.strip()) && directoryTexts.add(text)) {
+        if (!notation.isNullMarker(text.strip()) && directoryTexts.add(text)) {
             addField(text);
         }
     }
 
-    /** Adds a CSV field, in the regional notations that the options allow. */
-    void addField(String field) {
+    /** Adds a CSV field, in the regional notations that are allowed. */
+    public void addField(String field) {
         if (candidates.isEmpty() || field.equals(previousField)) {
             return;
         }
         previousField = field;
         String text = field.strip();
-        if (values.isNullMarker(text)) {
+        if (notation.isNullMarker(text)) {
             return;
-        } else if (options.hasDecimalComma && CsvValues.isCommaNumber(text)) {
-            text = values.normalizeValue(DataType.NUMERIC, text);
-        } else if (options.dateOrder != null && CsvValues.isYearLastDate(text)) {
-            text = values.normalizeValue(DataType.DATE, text);
-        } else if (options.hasDecimalComma && text.contains(".")) {
+        } else if (notation.hasDecimalComma() && TextNotation.isCommaNumber(text)) {
+            text = notation.normalizeValue(DataType.NUMERIC, text);
+        } else if (notation.dateOrder() != null && TextNotation.isYearLastDate(text)) {
+            text = notation.normalizeValue(DataType.DATE, text);
+        } else if (notation.hasDecimalComma() && text.contains(".")) {
             candidates.removeAll(NUMBERS);
         }
         addValue(text);
     }
 
     /** @param isSameFile whether other has seen a part of the same file */
-    void mergeInference(TextTypeInference other, boolean isSameFile) {
+    public void mergeInference(TextTypeInference other, boolean isSameFile) {
         if (!candidates.isEmpty() && other.hasValue) {
             firstText = other.firstText;
             isFirstTextInvalid = other.isFirstTextInvalid;
@@ -127,11 +125,11 @@ final class TextTypeInference {
             reason = "no other type holds it exactly";
         } else if (NULL_MARKERS.contains(firstText)) {
             reason = "see --null '" + firstText + "'";
-        } else if (firstText.contains(",") && CsvValues.isCommaNumber(firstText)) {
+        } else if (firstText.contains(",") && TextNotation.isCommaNumber(firstText)) {
             reason = "see --decimal-comma";
-        } else if (CsvValues.isGroupedNumber(firstText)) {
+        } else if (TextNotation.isGroupedNumber(firstText)) {
             reason = "create the table first to read it as a number";
-        } else if (CsvValues.isYearLastDate(firstText)) {
+        } else if (TextNotation.isYearLastDate(firstText)) {
             reason = "see --date-order";
         }
         return Optional.ofNullable(reason).map(text -> "is text because of \"" + firstText + "\"; " + text);
@@ -148,7 +146,7 @@ final class TextTypeInference {
         }
         DataType type = syntax == Syntax.DECIMAL ? spellings.getNumericType() : syntax.type;
         long partitionCount = directoryTexts.stream()
-                .map(text -> ExactText.parseValue(type, values.normalizeValue(type, text.strip())))
+                .map(text -> ExactText.parseValue(type, notation.normalizeValue(type, text.strip())))
                 .distinct()
                 .count();
         return partitionCount < directoryTexts.size() ? DataType.TEXT : type;
