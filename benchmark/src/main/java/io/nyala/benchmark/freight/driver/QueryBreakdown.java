@@ -29,9 +29,9 @@ public record QueryBreakdown(List<Double> values, String slowestNodeName) {
             "instance_count",
             "attempt_count");
 
-    /** Returns the comment by which readBreakdowns finds a query. */
-    static String formatTag(long runId, long querySeed) {
-        return "/* %d %d */ ".formatted(runId, querySeed);
+    /** Adds the comment by which readBreakdowns finds a query. A statement's text begins at its first keyword. */
+    static String addTag(String sql, long runId, long querySeed) {
+        return sql.replaceFirst("\\s", " /* %d %d */ ".formatted(runId, querySeed));
     }
 
     /** Returns the breakdowns by query seed. A worker keeps only its recent queries, so some may be missing. */

@@ -187,7 +187,7 @@ public final class WorkloadDriver {
             case SHIPMENTS -> writes.shipmentWrites;
             case SENSOR_READINGS -> writes.partitionLoads;
         };
-        String sql = QueryBreakdown.formatTag(runId, arrival.seed()) + target.formatSql(query);
+        String sql = QueryBreakdown.addTag(target.formatSql(query), runId, arrival.seed());
         if (arrival.queryClass() == QueryClass.SWEEP && data.hasAllTables) {
             sql = "SET LOCAL instances_per_node = %d; SET LOCAL node_opening_micros = 0; %s"
                     .formatted(SWEEP_INSTANCES_PER_NODE, sql);
