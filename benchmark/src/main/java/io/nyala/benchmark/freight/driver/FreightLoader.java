@@ -113,7 +113,7 @@ public final class FreightLoader {
     private static void importTable(Statement statement, TableSpec table) throws SQLException {
         for (int attempt = 1; ; attempt++) {
             try {
-                statement.execute("DROP TABLE IF EXISTS %s; %s; ALTER TABLE %s IMPORT FILES FROM '%s'"
+                statement.execute("DROP TABLE IF EXISTS %s; %s; ALTER TABLE %s IMPORT FILES FROM '%s' MOVE"
                         .formatted(table.name(), table.formatCreateStatement(), table.name(), table.name()));
                 return;
             } catch (SQLException e) {

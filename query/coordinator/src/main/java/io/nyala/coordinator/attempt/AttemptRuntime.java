@@ -62,6 +62,7 @@ public final class AttemptRuntime {
                 membership.getView(),
                 membership.getLocalWorker(),
                 replicaSetId -> request.snapshot().getReplicaSet(replicaSetId).workerNames(),
+                request.replicaConfirmations(),
                 exclusions,
                 latencies,
                 processorCount,

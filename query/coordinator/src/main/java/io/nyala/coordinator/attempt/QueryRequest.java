@@ -1,22 +1,27 @@
 package io.nyala.coordinator.attempt;
 
 import io.nyala.function.EvaluationContext;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.worker.proto.ResourceRequest;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 
 /**
  * A planned statement with the snapshot that it was planned on, which all its attempts share.
  *
+ * @param replicaConfirmations whether a worker has confirmed its replica of a file since it started
  * @param writeOpener returns a new write id for each attempt of a write
  */
 public record QueryRequest(
         PlannedQuery query,
         MetadataSnapshot snapshot,
+        BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
         EvaluationContext context,
         RunOptions options,
         LongSupplier writeOpener,
@@ -25,14 +30,22 @@ public record QueryRequest(
     public QueryRequest(
             PlannedQuery query,
             MetadataSnapshot snapshot,
+            BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
             EvaluationContext context,
             RunOptions options,
             LongSupplier writeOpener) {
-        this(query, snapshot, context, options, writeOpener, ResourceRequest.getDefaultInstance());
+        this(
+                query,
+                snapshot,
+                replicaConfirmations,
+                context,
+                options,
+                writeOpener,
+                ResourceRequest.getDefaultInstance());
     }
 
     QueryRequest withResources(ResourceRequest newResources) {
-        return new QueryRequest(query, snapshot, context, options, writeOpener, newResources);
+        return new QueryRequest(query, snapshot, replicaConfirmations, context, options, writeOpener, newResources);
     }
 
     boolean isWrite() {

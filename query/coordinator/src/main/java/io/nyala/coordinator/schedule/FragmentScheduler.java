@@ -7,6 +7,8 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.ScanCost;
+import io.nyala.plan.ShuffleSizing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,19 +20,6 @@ import java.util.function.IntFunction;
 
 /** Places the fragments of one attempt on workers. It does no I/O. */
 public final class FragmentScheduler {
-    private static final double FILE_NANOS = 100_000;
-    private static final double ROW_NANOS = 5;
-    private static final double VALUE_NANOS = 5;
-    /** Each stream has a fixed cost, so the share of a receiver grows with the senders. See journal/scheduling.md. */
-    private static final long SHUFFLE_BYTES_PER_SENDER = 1 << 20;
-
-    private static final long MIN_SHUFFLE_BYTES_PER_NODE = 8 << 20;
-    private static final long MAX_SHUFFLE_BYTES_PER_NODE = 32 << 20;
-    /** Streams grow as senders times receivers, so a shuffle goes wider than this only to fit in memory. */
-    private static final int WIDE_SHUFFLE_NODE_COUNT = 20;
-
-    private static final long WIDE_SHUFFLE_BYTES_PER_NODE = 64 << 20;
-
     private final List<Fragment> fragments;
     private final IntFunction<List<DataFile>> scanFiles;
     private final SchedulingInput input;
@@ -94,9 +83,10 @@ public final class FragmentScheduler {
                                 .toList());
                 continue;
             }
-            double rowNanos = ROW_NANOS + VALUE_NANOS * scan.columns().size();
             for (DataFile file : files) {
-                double workNanos = (FILE_NANOS + rowNanos * (double) file.rowCount()) / input.processorCount();
+                double workNanos = ScanCost.estimateNanos(
+                                1, file.rowCount(), scan.columns().size())
+                        / input.processorCount();
                 Participant node = chooser.chooseReplica(scan.tableName(), file, workNanos);
                 node.filesByScanId
                         .computeIfAbsent(scan.scanId(), _ -> new ArrayList<>())
@@ -108,15 +98,10 @@ public final class FragmentScheduler {
     }
 
     private List<Participant> chooseShuffleNodes(long byteCount) {
-        long bytesPerNode = Math.clamp(
-                chooser.getParticipants().size() * SHUFFLE_BYTES_PER_SENDER,
-                MIN_SHUFFLE_BYTES_PER_NODE,
-                MAX_SHUFFLE_BYTES_PER_NODE);
-        long nodeCount = Math.max(
-                Math.min(Math.ceilDiv(byteCount, bytesPerNode), WIDE_SHUFFLE_NODE_COUNT),
-                byteCount / WIDE_SHUFFLE_BYTES_PER_NODE);
+        int nodeCount = ShuffleSizing.getReceiverCount(
+                byteCount, chooser.getParticipants().size());
         if (nodeCount > 1) {
-            return chooser.chooseWorkers(Math.clamp(nodeCount, 1, Integer.MAX_VALUE));
+            return chooser.chooseWorkers(nodeCount);
         }
         // A shuffle to one node stays on the only scanning worker, or else merges at the coordinator.
         List<Participant> scanningNodes = chooser.getParticipants().stream()

@@ -22,7 +22,10 @@ final class ReplicaChooser {
     private static final double MAX_LOAD_PENALTY = 500;
     private static final double SLOW_PENALTY = 1e3;
     private static final double AVOIDED_PENALTY = 1e6;
-    private static final double SUSPECT_PENALTY = 1e9;
+    private static final double SUSPECT_PENALTY = 1e18;
+    /** The worker may lack the file, so it is asked only if no other replica can be reached. */
+    private static final double UNCONFIRMED_PENALTY = 1e12;
+
     private static final double UNUSED_WORKER_PENALTY = 20;
     private static final double JITTER = 0.2;
 
@@ -46,7 +49,8 @@ final class ReplicaChooser {
         double bestCost = Double.POSITIVE_INFINITY;
         for (Participant candidate : getReplicaCandidates(file)) {
             double cost = (candidate.workNanos + workNanos + candidate.openingNanos) * candidate.slowdown;
-            if (cost < bestCost && !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId())) {
+            cost *= cost < bestCost ? getReplicaPenalty(candidate, file) : 1;
+            if (cost < bestCost) {
                 best = candidate;
                 bestCost = cost;
             }
@@ -63,7 +67,8 @@ final class ReplicaChooser {
     List<String> rankReplicas(String tableName, DataFile file) {
         List<String> names = getReplicaCandidates(file).stream()
                 .filter(candidate -> !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId()))
-                .sorted(Comparator.comparingDouble(candidate -> candidate.slowdown))
+                .sorted(Comparator.comparingDouble(
+                        candidate -> candidate.slowdown * getReplicaPenalty(candidate, file)))
                 .map(candidate -> candidate.worker.name())
                 .toList();
         if (names.isEmpty()) {
@@ -121,6 +126,13 @@ final class ReplicaChooser {
                     * getPenalty(worker);
             return candidate;
         });
+    }
+
+    private double getReplicaPenalty(Participant candidate, DataFile file) {
+        if (input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId())) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return input.replicaConfirmations().test(candidate.worker, file) ? 1 : UNCONFIRMED_PENALTY;
     }
 
     private double getPenalty(WorkerInfo worker) {

@@ -2,7 +2,9 @@ package io.nyala.coordinator.schedule;
 
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.DataFile;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
@@ -10,6 +12,7 @@ import java.util.random.RandomGenerator;
  * Everything but the plan that decides where an attempt runs.
  *
  * @param replicaSets the worker names of a replica set id, in the query's snapshot
+ * @param replicaConfirmations whether a worker has confirmed its replica of a file since it started
  * @param processorCount the processors of a worker; workers are assumed to be alike
  * @param nodeOpeningNanos the scan time that a worker must save to be worth a start message
  */
@@ -17,6 +20,7 @@ public record SchedulingInput(
         MembershipView view,
         WorkerInfo localWorker,
         IntFunction<List<String>> replicaSets,
+        BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
         Exclusions exclusions,
         PeerLatencies latencies,
         int processorCount,

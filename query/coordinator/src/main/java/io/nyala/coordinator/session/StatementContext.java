@@ -185,6 +185,7 @@ public final class StatementContext {
         QueryRequest request = new QueryRequest(
                 plan.query(),
                 plan.scope().getSnapshot(),
+                session.getServices().fileStore()::isReplicaConfirmed,
                 plan.scope().evaluationContext(),
                 options,
                 session.getCatalogCalls().createWriteOpener());

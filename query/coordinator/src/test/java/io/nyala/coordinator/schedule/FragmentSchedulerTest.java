@@ -15,7 +15,9 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +32,7 @@ class FragmentSchedulerTest {
                     WorkerInfo.createAlive("worker-" + index, 1, new NodeAddress("localhost", 1 + index), "rack"))
             .collect(Collectors.toCollection(ArrayList::new));
     private final Exclusions exclusions = new Exclusions();
+    private final Set<String> restoringNames = new HashSet<>();
 
     @Test
     void aQueryOverLocalFilesUsesNoOtherWorker() {
@@ -87,6 +90,18 @@ class FragmentSchedulerTest {
     }
 
     @Test
+    void aWorkerGetsAnUnconfirmedReplicaOnlyIfNoOtherCanBeReached() {
+        List<DataFile> files = List.of(new DataFile(0, 1, 10, 0, 0, 0, List.of()));
+        restoringNames.addAll(List.of("worker-0", "worker-1"));
+        exclusions.avoidWorker("worker-2");
+        assertThat(getNames(createSchedule(files, 0).nodesByFragmentId().get(2)))
+                .containsExactly("worker-2");
+        setWorker(2, WorkerState.DEAD, false);
+        assertThat(getNames(createSchedule(files, 0).nodesByFragmentId().get(2)))
+                .containsExactly("worker-0");
+    }
+
+    @Test
     void aFileWithoutAUsableReplicaIsAnError() {
         setWorker(1, WorkerState.DEAD, false);
         exclusions.excludeReplica("worker-0", 0);
@@ -132,6 +147,7 @@ class FragmentSchedulerTest {
                 replicaSetId -> IntStream.range(0, 3)
                         .mapToObj(offset -> "worker-" + (replicaSetId + offset) % WORKER_COUNT)
                         .toList(),
+                (worker, _) -> !restoringNames.contains(worker.name()),
                 exclusions,
                 new PeerLatencies(() -> 0),
                 1,
