@@ -3,6 +3,7 @@ package io.nyala.execution;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.spill.SpillManager;
 import io.nyala.execution.task.TaskScheduler;
 import io.nyala.function.EvaluationContext;
 import java.util.List;
@@ -15,6 +16,7 @@ public final class ExecutionEngine implements AutoCloseable {
     private final TableAccess tableAccess;
     private final TaskScheduler scheduler;
     private final MemoryPool memoryPool;
+    private final SpillManager spillManager;
     private final Set<QueryExecution> runningQueries = ConcurrentHashMap.newKeySet();
 
     public ExecutionEngine(ExecutionConfig config, TableAccess tableAccess) {
@@ -22,12 +24,17 @@ public final class ExecutionEngine implements AutoCloseable {
         this.tableAccess = tableAccess;
         scheduler = new TaskScheduler(config.threadCount());
         memoryPool = new MemoryPool(config.memoryLimitBytes());
+        spillManager = new SpillManager(config.spill(), config.threadCount());
     }
 
     /** Starts this node's part of a query attempt, and returns at once. Errors arrive through the handle. */
     public QueryHandle startQuery(List<FragmentAssignment> assignments, EvaluationContext evaluationContext) {
         QueryExecution query = new QueryExecution(
-                scheduler.createQueue(), memoryPool, config.queryMemoryLimitBytes(), runningQueries::remove);
+                scheduler.createQueue(),
+                memoryPool,
+                config.queryMemoryLimitBytes(),
+                spillManager,
+                runningQueries::remove);
         runningQueries.add(query);
         query.startFragments(assignments, tableAccess, evaluationContext);
         return query;
@@ -49,6 +56,11 @@ public final class ExecutionEngine implements AutoCloseable {
         return memoryPool.getReservedBytes();
     }
 
+    /** Returns the size of the open spill files. */
+    public long getSpillFileBytes() {
+        return spillManager.getUsedBytes();
+    }
+
     /** Returns the number of tasks that wait for a thread. */
     public int getRunnableTaskCount() {
         return scheduler.getRunnableTaskCount();
@@ -65,5 +77,6 @@ public final class ExecutionEngine implements AutoCloseable {
             query.cancelQuery(new NyalaException(SqlState.ADMIN_SHUTDOWN, "the worker is shutting down"));
         }
         scheduler.close();
+        spillManager.close();
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.execution;
 
+import io.nyala.execution.buffer.SpillableRows;
 import java.util.List;
 import java.util.Map;
 
@@ -16,6 +17,15 @@ public record ExecutionStatistics(
         long peakMemoryBytes,
         long scannedRowCount,
         List<FragmentStatistics> fragments) {
+
+    /** Returns the bytes that the operators have written to spill files. */
+    public long getSpilledBytes() {
+        return fragments.stream()
+                .flatMap(fragment -> fragment.operators().stream())
+                .mapToLong(operator -> operator.counters().getOrDefault(SpillableRows.SPILLED_BYTES_COUNTER, 0L))
+                .sum();
+    }
+
     /**
      * Times count from ExecutionEngine.startQuery, and are 0 until the event has happened.
      *

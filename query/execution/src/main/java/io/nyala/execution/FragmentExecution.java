@@ -7,6 +7,7 @@ import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.pipeline.InstanceCounts;
 import io.nyala.execution.pipeline.NodeStatistics;
+import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.function.EvaluationContext;
 import io.nyala.plan.PlanNode;
@@ -45,6 +46,7 @@ final class FragmentExecution {
             FragmentAssignment assignment,
             TableAccess tableAccess,
             QueryMemory memory,
+            SpillSpace spillSpace,
             SharedResults sharedResults,
             EvaluationContext context) {
         EvaluationContext monitoredContext = context.withMonitor(
@@ -54,6 +56,7 @@ final class FragmentExecution {
                         assignment,
                         tableAccess,
                         memory,
+                        spillSpace,
                         sharedResults,
                         monitoredContext,
                         instanceCounts,

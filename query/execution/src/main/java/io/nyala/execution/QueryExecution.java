@@ -6,6 +6,8 @@ import io.nyala.execution.compile.SharedResults;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.QueryMemory;
+import io.nyala.execution.spill.SpillManager;
+import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.execution.task.TaskScheduler;
 import io.nyala.function.EvaluationContext;
@@ -25,6 +27,7 @@ final class QueryExecution implements QueryHandle {
     private final long startNanos = System.nanoTime();
     private final TaskScheduler.QueryQueue queue;
     private final QueryMemory memory;
+    private final SpillSpace spillSpace;
     private final Consumer<QueryExecution> endListener;
     private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
     private final AtomicReference<NyalaException> failure = new AtomicReference<>();
@@ -34,10 +37,12 @@ final class QueryExecution implements QueryHandle {
             TaskScheduler.QueryQueue queue,
             MemoryPool memoryPool,
             long memoryLimitBytes,
+            SpillManager spillManager,
             Consumer<QueryExecution> endListener) {
         this.queue = queue;
         this.endListener = endListener;
         this.memory = memoryPool.registerQuery(memoryLimitBytes, this::cancelQuery);
+        this.spillSpace = spillManager.createSpace(this::reportError);
     }
 
     void startFragments(List<FragmentAssignment> assignments, TableAccess tableAccess, EvaluationContext context) {
@@ -69,7 +74,8 @@ final class QueryExecution implements QueryHandle {
             for (int index = 0; index < executions.size(); index++) {
                 executions
                         .get(index)
-                        .startPipelines(assignments.get(index), tableAccess, memory, sharedResults, context);
+                        .startPipelines(
+                                assignments.get(index), tableAccess, memory, spillSpace, sharedResults, context);
             }
         });
         if (failure.get() != null) {
@@ -125,9 +131,11 @@ final class QueryExecution implements QueryHandle {
     }
 
     private void endQuery() {
+        // Read first, because closing spillSpace fails the writes that are still in progress.
+        NyalaException cause = failure.get();
+        spillSpace.close();
         memory.close();
         endListener.accept(this);
-        NyalaException cause = failure.get();
         if (cause == null) {
             completionFuture.complete(null);
         } else {

@@ -16,7 +16,6 @@ import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.plan.AggregateCall;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
@@ -118,7 +117,7 @@ class ExecutionEngineTest {
                 List.of(value, engine.createColumn(DataType.TEXT)),
                 List.of(value, new Literal("x".repeat(2 << 20), DataType.TEXT)));
         assertThatThrownBy(() -> engine.runPlan(new PlanNode.Sort(rows, List.of(new SortKey(value, true, false)))))
-                .hasMessageContaining("needs more than its limit");
+                .hasMessageContaining("out of memory in Sort: the query needs more than its limit");
     }
 
     @Test
@@ -156,35 +155,6 @@ class ExecutionEngineTest {
         assertThatThrownBy(() -> engine.runPlan(new PlanNode.Window(
                         series, List.of(), List.of(new SortKey(value, false, false)), List.of(call))))
                 .hasMessageContaining("needs more than its limit");
-    }
-
-    @Test
-    void everyBlockingOperatorObeysTheMemoryLimit() {
-        PlanNode series = engine.createSeries(UNBOUNDED_ROW_COUNT);
-        Column value = series.getOutputColumns().getFirst();
-        List<SortKey> order = List.of(new SortKey(value, true, false));
-        AggregateCall distinctCount = new AggregateCall(
-                "count",
-                List.of(value),
-                null,
-                true,
-                List.of(),
-                List.of(),
-                List.of(engine.createColumn(DataType.BIGINT)));
-        for (PlanNode plan : List.of(
-                new PlanNode.Sort(series, order),
-                new PlanNode.Window(series, List.of(value), order, List.of()),
-                new PlanNode.Aggregate(series, List.of(value), List.of(), AggregateStep.SINGLE),
-                new PlanNode.Aggregate(series, List.of(), List.of(distinctCount), AggregateStep.SINGLE),
-                new PlanNode.Aggregate(
-                        series, List.of(), List.of(engine.createCall("array_agg", value)), AggregateStep.SINGLE),
-                new PlanNode.Join(JoinKind.INNER, engine.createSeries(1), series, List.of(), Literal.TRUE, null))) {
-            assertThatThrownBy(() -> engine.runPlan(plan))
-                    .isInstanceOfSatisfying(
-                            NyalaException.class,
-                            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY))
-                    .hasMessageContaining("limit of 48 MiB");
-        }
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.pipeline.WriteSinkFactory;
 import io.nyala.execution.scan.ScanSplit;
+import io.nyala.execution.spill.SpillConfig;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.FunctionRegistry;
@@ -28,6 +29,7 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -35,18 +37,30 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** An ExecutionEngine over tables in memory, with helpers that build plans and collect their rows. */
 public final class TestEngine implements AutoCloseable, TableAccess {
     public static final EvaluationContext CONTEXT =
             new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
 
-    private final ExecutionEngine engine;
+    private static final long MIN_THRESHOLD_BYTES = 512;
+    private static final long ROWS_PER_THRESHOLD_BYTE = 8;
+
+    private ExecutionEngine engine;
+    private @Nullable Path forcedSpillDirectory;
+    private long spillThresholdBytes;
     private final ColumnAllocator allocator = new ColumnAllocator();
     private final List<List<Batch>> tables = new CopyOnWriteArrayList<>();
 
     public TestEngine() {
         this(new ExecutionConfig(4, 1L << 30, 1L << 30));
+    }
+
+    /** @param forcedSpillDirectory null not to spill; otherwise operators spill at about 1% of the largest input */
+    TestEngine(@Nullable Path forcedSpillDirectory) {
+        this();
+        this.forcedSpillDirectory = forcedSpillDirectory;
     }
 
     public TestEngine(ExecutionConfig config) {
@@ -63,6 +77,7 @@ public final class TestEngine implements AutoCloseable, TableAccess {
 
     /** Returns a scan of rows, in batches of varying sizes and encodings. */
     public PlanNode.TableScan createTable(List<DataType> types, List<List<Object>> rows) {
+        raiseSpillThreshold(rows.size());
         tables.add(TestRows.createBatches(types, rows, new Random(tables.size())));
         List<Column> columns = types.stream().map(this::createColumn).toList();
         return new PlanNode.TableScan(tables.size() - 1, 0, "table", List.of(), Literal.TRUE, columns, false);
@@ -70,6 +85,7 @@ public final class TestEngine implements AutoCloseable, TableAccess {
 
     /** Returns generate_series(1, rowCount). */
     public PlanNode createSeries(long rowCount) {
+        raiseSpillThreshold(rowCount);
         PlanNode.SetCall call = new PlanNode.SetCall(
                 "generate_series",
                 List.of(new Literal(1L, DataType.BIGINT), new Literal(rowCount, DataType.BIGINT)),
@@ -141,7 +157,20 @@ public final class TestEngine implements AutoCloseable, TableAccess {
     public void close() {
         assertThat(engine.getRunningQueryCount()).isZero();
         assertThat(engine.getReservedBytes()).isZero();
+        assertThat(engine.getSpillFileBytes()).isZero();
         engine.close();
+    }
+
+    private void raiseSpillThreshold(long inputRowCount) {
+        long thresholdBytes = Math.max(MIN_THRESHOLD_BYTES, inputRowCount / ROWS_PER_THRESHOLD_BYTE);
+        if (forcedSpillDirectory != null && thresholdBytes > spillThresholdBytes) {
+            close();
+            spillThresholdBytes = thresholdBytes;
+            engine = new ExecutionEngine(
+                    new ExecutionConfig(
+                            4, 1L << 30, 1L << 30, new SpillConfig(forcedSpillDirectory, 1L << 32, thresholdBytes)),
+                    this);
+        }
     }
 
     private static Batch applyFilters(Batch batch, List<Column> columns, List<ColumnFilter> filters) {

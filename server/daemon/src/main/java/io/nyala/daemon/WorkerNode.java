@@ -13,6 +13,7 @@ import io.nyala.daemon.web.WebBackend;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.scan.FileTableAccess;
+import io.nyala.execution.spill.SpillConfig;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
@@ -31,6 +32,7 @@ import io.nyala.storage.StorageService;
 import io.nyala.topic.Topic;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -261,7 +263,25 @@ final class WorkerNode implements Node {
         }
         double queryFraction = (double) defaults.queryMemoryLimitBytes() / defaults.memoryLimitBytes();
         return new ExecutionConfig(
-                settings.findValue(Setting.QUERY_THREADS).orElse(defaults.threadCount()), memoryBytes, (long)
-                        (memoryBytes * queryFraction));
+                settings.findValue(Setting.QUERY_THREADS).orElse(defaults.threadCount()),
+                memoryBytes,
+                (long) (memoryBytes * queryFraction),
+                createSpillConfig(settings));
+    }
+
+    private static SpillConfig createSpillConfig(Settings settings) {
+        Path directory = settings.findValue(Setting.SPILL_DIRECTORY)
+                .orElse(settings.getValue(Setting.DATA_DIRECTORY).resolve("spill"));
+        try {
+            long freeBytes =
+                    Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
+            return new SpillConfig(
+                    directory,
+                    settings.findValue(Setting.SPILL_LIMIT).orElse(freeBytes / 2),
+                    settings.findValue(Setting.SPILL_THRESHOLD).orElse(SpillConfig.NO_THRESHOLD));
+        } catch (IOException e) {
+            throw new NyalaException(
+                    SqlState.CONFIG_FILE_ERROR, "cannot use spill-directory " + directory + ": " + e, e);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.nyala.execution.aggregate;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.FunctionRegistry;
+import io.nyala.function.aggregate.CollectingAccumulator;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
@@ -18,6 +19,7 @@ public final class AggregateLayout {
     final PlanNode.Aggregate node;
     final List<AggregateFunction> functions = new ArrayList<>();
     private final List<Column> inputColumns;
+    private final boolean retainsRows;
 
     public AggregateLayout(PlanNode.Aggregate node) {
         this.node = node;
@@ -37,6 +39,7 @@ public final class AggregateLayout {
         }
         node.keys().forEach(rowColumns::remove);
         inputColumns.addAll(rowColumns);
+        retainsRows = !isMergeable() || functions.stream().anyMatch(CollectingAccumulator.Definition.class::isInstance);
     }
 
     /** Whether the result of call depends on the order of its rows, as those of array_agg and string_agg do. */
@@ -72,5 +75,10 @@ public final class AggregateLayout {
             }
         }
         return true;
+    }
+
+    /** Whether the state of a group grows with its rows, so that aggregating them early would save no memory. */
+    boolean retainsRows() {
+        return retainsRows;
     }
 }

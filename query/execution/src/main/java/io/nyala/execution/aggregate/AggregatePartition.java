@@ -1,85 +1,126 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.hash.ArrayPolicy;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The groups whose keys fall into one hash partition. Batches queue up until they are half as large as the table, and are then
  * aggregated together, so the table stays in the cache while it is used and memory stays proportional to the groups.
- * Thread-safe.
+ * When its memory is revoked, the table turns into states, and the partition only collects batches on disk. Thread-safe.
  */
-final class AggregatePartition {
+final class AggregatePartition implements AutoCloseable {
     private static final long MIN_MERGED_BYTES = 256 * 1024;
 
     private final AggregateLayout layout;
     private final NodeContext context;
-    private final MemoryReservation queueReservation;
+    private final GroupInput queue;
+    private final MemoryReservation tableReservation;
     private final ReentrantLock tableLock = new ReentrantLock();
-    private final Queue<QueuedBatch> queue = new ConcurrentLinkedQueue<>();
-    private volatile long tableBytes;
     private @Nullable GroupAggregator table;
-
-    private record QueuedBatch(Batch batch, boolean holdsStates, long byteCount) {}
 
     AggregatePartition(AggregateLayout layout, NodeContext context) {
         this.layout = layout;
         this.context = context;
-        queueReservation = context.createReservation();
+        queue = GroupInput.createEmpty(layout, context);
+        tableReservation = context.memory().createRevocableReservation(context.operatorName(), this::revokeTable);
     }
 
-    /** Adds a compact batch of input rows or of states. */
+    /** Adds a batch of input rows or of states. */
     void addBatch(Batch batch, boolean holdsStates) {
-        long byteCount = Batches.getOwnedBytes(batch);
-        queueReservation.addBytes(byteCount);
-        queue.add(new QueuedBatch(batch, holdsStates, byteCount));
-        long queuedBytes = queueReservation.getBytes();
-        long threshold = Math.max(MIN_MERGED_BYTES, tableBytes / 2);
-        if (queuedBytes > 4 * threshold) {
-            // The keys are skewed and the merging thread is behind; waiting for it bounds the queue.
-            tableLock.lock();
-        } else if (queuedBytes < threshold || !tableLock.tryLock()) {
-            return;
+        (holdsStates ? queue.states() : queue.rows()).addBatch(batch);
+        boolean isMergeDue = queue.getFlatBytes() >= Math.max(MIN_MERGED_BYTES, tableReservation.getBytes() / 2);
+        if (isMergeDue && canMerge() && tableLock.tryLock()) {
+            try {
+                mergeQueue();
+            } finally {
+                tableLock.unlock();
+            }
+        }
+    }
+
+    /** Returns the result rows of the groups. Called once, after the last addBatch. */
+    Source openResults() {
+        tableReservation.pinBytes();
+        if (!tableLock.tryLock()) {
+            return Sources.continueAfter(revokeTable(), _ -> openResults());
         }
         try {
-            for (int remainingCount = queue.size(); remainingCount > 0 && mergeNextBatch(); remainingCount--) {
-                context.checkCancellation();
+            if (!canMerge()) {
+                moveTableToQueue();
+                return ExternalAggregator.aggregateGroups(queue, layout, context);
             }
+            GroupAggregator finalTable = getOrCreateTable();
+            table = null;
+            // The queue can still be revoked, and is read wherever it is by then.
+            Source merge = Sources.continueWith(
+                    Sources.consumeBatches(queue.states().openDrain(), finalTable::mergeStates),
+                    () -> Sources.consumeBatches(queue.rows().openDrain(), finalTable::addInput));
+            return Sources.runOnClose(
+                    Sources.continueWith(merge, () -> new SupplierSource(finalTable.drainResults())),
+                    finalTable::close);
         } finally {
             tableLock.unlock();
         }
     }
 
-    /** Aggregates one queued batch, or returns false if there is none. The caller has exclusive access to the table. */
-    boolean mergeNextBatch() {
-        QueuedBatch queued = queue.poll();
-        if (queued == null) {
-            return false;
-        }
-        if (table == null) {
-            table = new GroupAggregator(layout, ArrayPolicy.DENSE, context);
-        }
-        if (queued.holdsStates()) {
-            table.mergeStates(queued.batch());
-        } else {
-            table.addInput(queued.batch());
-        }
-        tableBytes = table.getRetainedBytes();
-        queueReservation.addBytes(-queued.byteCount());
-        return true;
+    @Override
+    public void close() {
+        tableReservation.pinBytes();
+        tableReservation.close();
+        queue.close();
     }
 
-    /** Transfers the table to the caller, after mergeNextBatch has returned false. */
-    @Nullable
-    GroupAggregator takeTable() {
-        GroupAggregator result = table;
-        table = null;
-        return result;
+    private boolean canMerge() {
+        return !layout.retainsRows() && !queue.isSpilled();
+    }
+
+    private GroupAggregator getOrCreateTable() {
+        if (table == null) {
+            table = new GroupAggregator(layout, ArrayPolicy.DENSE, context.withParent(tableReservation));
+        }
+        return table;
+    }
+
+    private void mergeQueue() {
+        for (Batch batch : Objects.requireNonNullElse(queue.states().takeBatches(), List.<Batch>of())) {
+            context.checkCancellation();
+            getOrCreateTable().mergeStates(batch);
+        }
+        for (Batch batch : Objects.requireNonNullElse(queue.rows().takeBatches(), List.<Batch>of())) {
+            context.checkCancellation();
+            getOrCreateTable().addInput(batch);
+        }
+    }
+
+    private CompletableFuture<Void> revokeTable() {
+        return context.spillSpace().submitWrite(() -> {
+            tableLock.lock();
+            try {
+                if (table != null) {
+                    queue.rows().startSpilling();
+                    queue.states().startSpilling();
+                    moveTableToQueue();
+                }
+            } finally {
+                tableLock.unlock();
+            }
+        });
+    }
+
+    private void moveTableToQueue() {
+        if (table != null) {
+            table.drainStates().forEachBatch(queue.states()::addBatch);
+            table = null;
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.nyala.execution.aggregate;
 
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.RowPartitioner;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.hash.ArrayPolicy;
@@ -9,8 +10,8 @@ import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
-import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
@@ -25,20 +26,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The SINGLE and FINAL steps. Each instance pre-aggregates into its own table. While the tables stay small, they are
  * merged into one at the end. Otherwise states and bypassed rows go to hash partitions, which the instances of the next
- * pipeline merge and emit independently. Calls with DISTINCT or ORDER BY send all their rows to the partitions.
+ * pipeline merge and emit independently. Calls that retain their rows send them all to the partitions. Only the
+ * partitions spill.
  */
 public final class Aggregation implements SinkFactory {
-    private static final int PARTITION_COUNT = 64;
 
-    /** A finished instance with more groups, or unmergeable rows, partitions them itself. */
+    /** A finished instance with more groups, or retained rows, partitions them itself. */
     private static final int MAX_UNPARTITIONED_COUNT = 8 * 1024;
+
+    private static final long MAX_UNPARTITIONED_BYTES = 1 << 20;
 
     private final AggregateLayout layout;
     private final NodeContext context;
     private final AtomicInteger sinkCount = new AtomicInteger();
     private final Queue<GroupAggregator> smallTables = new ConcurrentLinkedQueue<>();
     private final RowStore smallInput;
-    private final Queue<AggregatePartition> unclaimedPartitions = new ConcurrentLinkedQueue<>();
+
     private List<AggregatePartition> partitions = List.of();
 
     public Aggregation(AggregateLayout layout, NodeContext context) {
@@ -63,7 +66,7 @@ public final class Aggregation implements SinkFactory {
                 smallInput.getBatches().forEach(partitioner::addBatch);
                 partitioner.flushPartitions();
             }
-            unclaimedPartitions.addAll(partitions);
+
         } else {
             GroupAggregator merged = smallTables.isEmpty()
                     ? new GroupAggregator(layout, ArrayPolicy.DENSE, context)
@@ -80,17 +83,18 @@ public final class Aggregation implements SinkFactory {
 
     /** Returns the source of the results, for use after finishInput. */
     public SourceFactory createSourceFactory() {
-        return new SourceFactory() {
-            @Override
-            public int getUsefulInstanceCount() {
-                return unclaimedPartitions.size();
-            }
+        return isPartitioned()
+                ? Sources.shareItems(getOrCreatePartitions(), AggregatePartition::openResults)
+                : Sources.shareItems(List.of(smallTables.remove()), table -> new SupplierSource(table.drainResults()));
+    }
 
-            @Override
-            public Source createSource() {
-                return new SupplierSource(new ResultReader());
-            }
-        };
+    @Override
+    public void close() {
+        List<AggregatePartition> closedPartitions;
+        synchronized (this) {
+            closedPartitions = partitions;
+        }
+        closedPartitions.forEach(AggregatePartition::close);
     }
 
     private synchronized boolean isPartitioned() {
@@ -100,7 +104,7 @@ public final class Aggregation implements SinkFactory {
     private synchronized List<AggregatePartition> getOrCreatePartitions() {
         if (partitions.isEmpty()) {
             partitions = Stream.generate(() -> new AggregatePartition(layout, context))
-                    .limit(layout.getKeyCount() == 0 ? 1 : PARTITION_COUNT)
+                    .limit(layout.getKeyCount() == 0 ? 1 : PartitionedRows.MAX_PARTITION_COUNT)
                     .toList();
         }
         return partitions;
@@ -112,8 +116,8 @@ public final class Aggregation implements SinkFactory {
                 holdsStates ? layout.getStateTypes() : Columns.getTypes(layout.getInputColumns()),
                 RowRanges.getRange(0, layout.getKeyCount()),
                 targets.size(),
-                RowPartitioner.Scope.LOCAL,
-                context.createReservation(),
+                0,
+                context,
                 (partition, batch) -> targets.get(partition).addBatch(batch, holdsStates));
     }
 
@@ -125,20 +129,20 @@ public final class Aggregation implements SinkFactory {
     }
 
     private final class InstanceSink implements Sink {
-        private final boolean isMergeable = layout.isMergeable();
+
         private final PreAggregator preAggregator = new PreAggregator(layout, context);
         private final RowStore firstRows = new RowStore(Columns.getTypes(layout.getInputColumns()), context);
         private @Nullable RowPartitioner inputPartitioner;
 
         @Override
         public void pushBatch(Batch batch) {
-            if (isMergeable && preAggregator.tryAddInput(batch)) {
+            if (!layout.retainsRows() && preAggregator.tryAddInput(batch)) {
                 GroupAggregator table = preAggregator.takeFullTable();
                 if (table != null) {
                     flushInput();
                     partitionStates(table);
                 }
-            } else if (!isMergeable && inputPartitioner == null && firstRows.getRowCount() < MAX_UNPARTITIONED_COUNT) {
+            } else if (layout.retainsRows() && inputPartitioner == null && canKeepRows(batch)) {
                 firstRows.addBatch(batch);
             } else {
                 if (inputPartitioner == null) {
@@ -172,31 +176,16 @@ public final class Aggregation implements SinkFactory {
             }
         }
 
+        private boolean canKeepRows(Batch batch) {
+            return firstRows.getRowCount() < MAX_UNPARTITIONED_COUNT
+                    && firstRows.getRetainedBytes() + Batches.getFlatBytes(batch)
+                            <= Math.min(MAX_UNPARTITIONED_BYTES, context.getBufferBytes());
+        }
+
         private void flushInput() {
             if (inputPartitioner != null) {
                 inputPartitioner.flushPartitions();
             }
-        }
-    }
-
-    private final class ResultReader implements SupplierSource.BatchSupplier {
-        private @Nullable AggregatePartition partition;
-        private SupplierSource.@Nullable BatchSupplier results;
-
-        @Override
-        public @Nullable Batch getNextBatch() {
-            Batch batch = results == null ? null : results.getNextBatch();
-            if (batch != null) {
-                return batch;
-            }
-            results = null;
-            if (partition != null && partition.mergeNextBatch()) {
-                return Batches.EMPTY;
-            }
-            GroupAggregator table = partition == null ? smallTables.poll() : partition.takeTable();
-            partition = table == null ? unclaimedPartitions.poll() : null;
-            results = table == null ? null : table.drainResults();
-            return table == null && partition == null ? null : Batches.EMPTY;
         }
     }
 }

@@ -129,7 +129,7 @@ final class CallState implements AutoCloseable {
     }
 
     /** PostgreSQL implements DISTINCT by sorting, and users rely on the order that this gives to array_agg. */
-    private static List<SortKey> getSortKeys(AggregateCall call) {
+    static List<SortKey> getSortKeys(AggregateCall call) {
         if (call.isDistinct() && call.orderBy().isEmpty() && AggregateLayout.isOrderSensitive(call)) {
             return call.arguments().stream()
                     .map(column -> new SortKey(column, false, false))

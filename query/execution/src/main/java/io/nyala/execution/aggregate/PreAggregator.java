@@ -59,7 +59,7 @@ final class PreAggregator implements AutoCloseable {
         }
         int groupCount = aggregator.getGroupCount();
         double groupsPerRow = (double) groupCount / aggregatedRowCount;
-        boolean isFull = groupCount >= MAX_GROUP_COUNT || aggregator.getRetainedBytes() >= maxRetainedBytes;
+        boolean isFull = groupCount >= MAX_GROUP_COUNT || aggregator.getRetainedBytes() >= getMaxRetainedBytes();
         boolean isIneffective = isFull
                 ? groupsPerRow > MAX_GROUPS_PER_ROW
                 : groupCount >= SAMPLE_GROUP_COUNT && groupsPerRow > MAX_SAMPLE_GROUPS_PER_ROW;
@@ -68,6 +68,12 @@ final class PreAggregator implements AutoCloseable {
             context.addToCounter("pre-aggregation bypasses", 1);
         }
         return isFull || isIneffective ? takeTable() : null;
+    }
+
+    private long getMaxRetainedBytes() {
+        return context.memory().isUnderPressure()
+                ? context.getBufferBytes()
+                : Math.min(maxRetainedBytes, context.spillSpace().getThresholdBytes());
     }
 
     /** Transfers the table to the caller, if there is one. */

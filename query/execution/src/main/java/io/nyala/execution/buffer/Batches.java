@@ -8,7 +8,9 @@ import io.nyala.vector.BytesVector;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
+import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.RowRanges;
@@ -24,6 +26,9 @@ public final class Batches {
 
     private static final int MAX_SHARED_DICTIONARY_SIZE = 16 * 1024;
     private static final int MAX_SHARED_DICTIONARY_BYTES = 1 << 20;
+
+    private static final int MIN_DETACHED_DICTIONARY_BYTES = 16 * 1024;
+    private static final int MAX_RETAINED_BYTES_PER_OWNED_BYTE = 8;
 
     private Batches() {}
 
@@ -150,6 +155,35 @@ public final class Batches {
         return new Batch(columns, batch.rowCount());
     }
 
+    /** Copies the values of each column of a compact batch that uses too little of a dictionary to be charged for it. */
+    static Batch detachDictionaries(Batch batch, List<DataType> types) {
+        Vector[] columns = batch.columns().clone();
+        for (int index = 0; index < columns.length; index++) {
+            if (columns[index] instanceof DictionaryVector vector
+                    && vector.dictionary().getRetainedBytes()
+                            > MIN_DETACHED_DICTIONARY_BYTES
+                                    + MAX_RETAINED_BYTES_PER_OWNED_BYTE
+                                            * getOwnedBytes(vector.dictionary(), vector.size())) {
+                columns[index] = copyVector(vector, types.get(index));
+            }
+        }
+        return new Batch(columns, batch.rowCount());
+    }
+
+    /** Estimates the heap bytes of a copy of batch without dictionaries. */
+    public static long getFlatBytes(Batch batch) {
+        long byteCount = 0;
+        for (Vector column : batch.columns()) {
+            byteCount += switch (getValues(column)) {
+                case BytesVector _ -> 9L * batch.rowCount() + getStringBytes(column);
+                case Int128Vector values -> (values.high() == null ? 9L : 17L) * batch.rowCount();
+                case ObjectVector _ -> column.toFlat().getRetainedBytes();
+                case LongVector _, DoubleVector _ -> 9L * batch.rowCount();
+            };
+        }
+        return byteCount;
+    }
+
     /** Returns the total length of the strings in batch. */
     static long getStringBytes(Batch batch) {
         long byteCount = 0;
@@ -217,15 +251,16 @@ public final class Batches {
             boolean isCompact = vector == values
                     && strings.starts().length <= 2L * size
                     && strings.data().length <= 2 * getStringBytes(strings);
-            if (isCompact) {
-                return vector;
-            }
-            VectorBuilder builder = VectorBuilder.create(type, size);
-            builder.appendVector(vector);
-            return builder.build();
+            return isCompact ? vector : copyVector(vector, type);
         }
         boolean isOversized =
                 vector == values && !(values instanceof ObjectVector) && values.getRetainedBytes() > 64 + size * 18L;
         return isOversized ? values.gatherRows(RowRanges.getSequence(size), size) : vector.toFlat();
+    }
+
+    private static Vector copyVector(Vector vector, DataType type) {
+        VectorBuilder builder = VectorBuilder.create(type, vector.size());
+        builder.appendVector(vector);
+        return builder.build();
     }
 }

@@ -2,6 +2,7 @@ package io.nyala.execution.buffer;
 
 import io.nyala.execution.hash.KeyHasher;
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Distributes rows over partitions by key hash, and emits each partition's rows in compact batches. Not thread-safe. */
 public final class RowPartitioner implements AutoCloseable {
+    /** The level whose partitions are the receivers of an exchange. */
+    public static final int WORKER_LEVEL = -1;
+
     private static final int MAX_BUFFERED_ROW_COUNT = 128 * 1024;
     private static final int MIN_BATCH_ROW_COUNT = 512;
     private static final long MAX_BUFFERED_BYTES = 8 << 20;
@@ -21,15 +25,14 @@ public final class RowPartitioner implements AutoCloseable {
 
     private final List<DataType> types;
     private final int[] keyIndexes;
-    private final Scope scope;
+    private final int level;
+    private final NodeContext context;
     private final PartitionConsumer consumer;
     private final MemoryReservation reservation;
     private final @Nullable BatchBuffer[] buffers;
 
     /** The rows of the current batch, by partition. */
     private final int[][] selections;
-
-    private final long batchBytes;
 
     /** Follows the width of the latest rows. */
     private int batchRowCount;
@@ -44,28 +47,26 @@ public final class RowPartitioner implements AutoCloseable {
         void acceptBatch(int partitionIndex, Batch batch);
     }
 
-    /** The two scopes hash independently, so that the rows of one worker still spread over its partitions. */
-    public enum Scope {
-        WORKERS,
-        LOCAL
-    }
-
+    /**
+     * @param level WORKER_LEVEL, or the number of earlier partitionings on this worker. The levels hash independently, so
+     *     that the rows of one worker or partition spread again
+     */
     public RowPartitioner(
             List<DataType> types,
             int[] keyIndexes,
             int partitionCount,
-            Scope scope,
-            MemoryReservation reservation,
+            int level,
+            NodeContext context,
             PartitionConsumer consumer) {
         this.types = types;
         this.keyIndexes = keyIndexes;
-        this.scope = scope;
-        this.reservation = reservation;
+        this.level = level;
+        this.context = context;
+        this.reservation = context.createReservation();
         this.consumer = consumer;
         buffers = new BatchBuffer[partitionCount];
         selections = new int[partitionCount][];
         Arrays.fill(selections, new int[0]);
-        batchBytes = Math.clamp(MAX_BUFFERED_BYTES / partitionCount, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
     }
 
     public void addBatch(Batch batch) {
@@ -77,6 +78,10 @@ public final class RowPartitioner implements AutoCloseable {
     private void addSlice(Batch batch) {
         int rowCount = batch.rowCount();
         long stringBytes = Batches.getStringBytes(batch);
+        long batchBytes = Math.clamp(
+                Math.min(MAX_BUFFERED_BYTES, context.getBufferBytes()) / buffers.length,
+                MIN_BATCH_BYTES,
+                MAX_BATCH_BYTES);
         long rowBytes = 1 + 9L * types.size() + stringBytes / Math.max(1, rowCount);
         int maxRowCount =
                 Math.clamp(MAX_BUFFERED_ROW_COUNT / buffers.length, MIN_BATCH_ROW_COUNT, Batch.TARGET_ROW_COUNT);
@@ -133,10 +138,10 @@ public final class RowPartitioner implements AutoCloseable {
             hashes = new long[rowCount];
         }
         Vector[] keys = Batches.selectColumns(batch, keyIndexes);
-        if (scope == Scope.WORKERS) {
+        if (level == WORKER_LEVEL) {
             KeyHasher.hashForReceivers(keys, rowCount, buffers.length, hashes);
         } else {
-            KeyHasher.hashRows(keys, rowCount, KeyHasher.PARTITION_SEED, hashes);
+            KeyHasher.hashRows(keys, rowCount, KeyHasher.combineHash(KeyHasher.PARTITION_SEED, level), hashes);
         }
         int[] counts = new int[buffers.length];
         int[][] partitionRows = selections;

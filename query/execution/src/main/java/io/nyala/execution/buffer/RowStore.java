@@ -5,11 +5,8 @@ import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
-import io.nyala.execution.pipeline.Sink;
-import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.execution.pipeline.Source;
-import io.nyala.execution.pipeline.SourceFactory;
-import io.nyala.execution.pipeline.SupplierSource;
+import io.nyala.execution.pipeline.Sources;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
@@ -22,11 +19,12 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 
 /** Retained rows, charged to the query's memory until close. Thread-safe. */
 public final class RowStore implements AutoCloseable {
+    /** One column of a batch holds at most 2 GiB. */
+    public static final long MAX_BYTES = Integer.MAX_VALUE - (64 << 20);
+
     /** Row indexes are ints, and hash tables have up to four slots per row. */
     private static final int MAX_ROW_COUNT = 1 << 28;
 
@@ -38,6 +36,7 @@ public final class RowStore implements AutoCloseable {
     private List<Batch> batches = new ArrayList<>();
     private Set<FlatVector> dictionaries = createIdentitySet();
     private int rowCount;
+    private long flatBytes;
 
     public RowStore(List<DataType> types, NodeContext context) {
         this.types = types;
@@ -45,9 +44,30 @@ public final class RowStore implements AutoCloseable {
         this.reservation = context.createReservation();
     }
 
+    /**
+     * Returns the peak heap bytes of loading and concatenating rows, with extraBytesPerRow for the structure over them,
+     * or Long.MAX_VALUE if they are too many for one batch.
+     */
+    public static long getRequiredBytes(SpillableRows rows, long extraBytesPerRow) {
+        return rows.getRowCount() >= MAX_ROW_COUNT || rows.getFlatBytes() > MAX_BYTES
+                ? Long.MAX_VALUE
+                : getPeakBytes(rows.getFlatBytes(), extraBytesPerRow * rows.getRowCount());
+    }
+
+    /** Like the static method, for the rows of this store. */
+    public synchronized long getRequiredBytes(long extraBytesPerRow) {
+        return getPeakBytes(flatBytes, extraBytesPerRow * rowCount);
+    }
+
+    /** Returns a source without rows, whose steps add the rows of input. */
+    public Source addRows(Source input) {
+        return Sources.consumeBatches(input, this::addBatch);
+    }
+
     public void addBatch(Batch batch) {
         Batch compactBatch = Batches.compactBatch(batch, types);
         reservation.addBytes(countAddedBytes(compactBatch));
+        long batchBytes = Batches.getFlatBytes(compactBatch);
         synchronized (this) {
             if (batch.rowCount() > MAX_ROW_COUNT - rowCount) {
                 throw new NyalaException(
@@ -56,6 +76,7 @@ public final class RowStore implements AutoCloseable {
             }
             batches.add(compactBatch);
             rowCount += batch.rowCount();
+            flatBytes += batchBytes;
         }
     }
 
@@ -63,54 +84,13 @@ public final class RowStore implements AutoCloseable {
         return rowCount;
     }
 
+    public long getRetainedBytes() {
+        return reservation.getBytes();
+    }
+
     /** Returns the batches. No batch may be added while the list is in use. */
     public synchronized List<Batch> getBatches() {
         return batches;
-    }
-
-    /** Returns a sink that adds to this store and then runs finishAction. */
-    public SinkFactory createSinkFactory(Supplier<CompletableFuture<?>> finishAction) {
-        return new SinkFactory() {
-            @Override
-            public Sink createSink() {
-                return new Sink() {
-                    @Override
-                    public void pushBatch(Batch batch) {
-                        addBatch(batch);
-                    }
-
-                    @Override
-                    public boolean finishInput() {
-                        return true;
-                    }
-                };
-            }
-
-            @Override
-            public CompletableFuture<?> finishInput() {
-                return finishAction.get();
-            }
-        };
-    }
-
-    /** Returns a source of the stored batches, for use after the last addBatch. */
-    public SourceFactory createSourceFactory() {
-        AtomicInteger nextIndex = new AtomicInteger();
-        return new SourceFactory() {
-            @Override
-            public int getUsefulInstanceCount() {
-                return RangeSourceFactory.getInstanceCount(getRowCount());
-            }
-
-            @Override
-            public Source createSource() {
-                List<Batch> storedBatches = getBatches();
-                return new SupplierSource(() -> {
-                    int index = nextIndex.getAndIncrement();
-                    return index < storedBatches.size() ? storedBatches.get(index) : null;
-                });
-            }
-        };
     }
 
     /** Replaces the stored batches by one, on the calling thread, and returns it. */
@@ -139,8 +119,14 @@ public final class RowStore implements AutoCloseable {
         batches = new ArrayList<>();
         dictionaries = createIdentitySet();
         rowCount = 0;
+        flatBytes = 0;
 
         reservation.close();
+    }
+
+    /** The batches are dropped once they have been copied, before the structure over the copy is built. */
+    private static long getPeakBytes(long flatBytes, long extraBytes) {
+        return flatBytes + Math.max(flatBytes, extraBytes);
     }
 
     /** Counts each dictionary once, with the first batch that refers to it. */

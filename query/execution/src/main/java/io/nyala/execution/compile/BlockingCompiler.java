@@ -70,7 +70,7 @@ final class BlockingCompiler {
         SortedRows sortedRows = new SortedRows(input.columns(), keys, rowLimit, context);
         List<Column> outputs = Columns.retainColumns(input.columns(), demand.columns());
         return compiler.openStreamAfter(
-                Pipeline.schedulePipelines(input.pipelines(), sortedRows.createSinkFactory(), context),
+                Pipeline.schedulePipelines(input.pipelines(), sortedRows, context),
                 () -> sortedRows.createSourceFactory(outputs),
                 context,
                 outputs);
@@ -85,11 +85,13 @@ final class BlockingCompiler {
         WindowLayout layout =
                 new WindowLayout(node, input.columns(), Columns.retainColumns(input.columns(), demand.columns()));
         WindowExecution window = new WindowExecution(layout, context);
-        return compiler.openStreamAfter(
+        RowStream output = compiler.openStreamAfter(
                 Pipeline.schedulePipelines(input.pipelines(), window, context),
                 window::createSourceFactory,
                 context,
                 layout.getOutputColumns());
+        output.getCompletionFuture().thenRun(window::close);
+        return output;
     }
 
     static RowStream compileTableWrite(PipelineCompiler compiler, PlanNode.TableWrite node) {

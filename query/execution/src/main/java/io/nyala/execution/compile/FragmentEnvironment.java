@@ -5,6 +5,7 @@ import io.nyala.execution.TableAccess;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.pipeline.InstanceCounts;
 import io.nyala.execution.pipeline.NodeStatistics;
+import io.nyala.execution.spill.SpillSpace;
 import io.nyala.function.EvaluationContext;
 import io.nyala.plan.PlanNode;
 import java.util.Map;
@@ -14,6 +15,7 @@ public record FragmentEnvironment(
         FragmentAssignment assignment,
         TableAccess tableAccess,
         QueryMemory memory,
+        SpillSpace spillSpace,
         SharedResults sharedResults,
         EvaluationContext evaluationContext,
         InstanceCounts instanceCounts,

@@ -1,11 +1,12 @@
 package io.nyala.execution.compile;
 
 import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.join.JoinBuild;
 import io.nyala.execution.join.JoinLayout;
+import io.nyala.execution.join.JoinProbe;
 import io.nyala.execution.join.JoinTable;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
-import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
 import io.nyala.plan.JoinKey;
@@ -16,37 +17,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 
-/** Compiles a Join: pipelines that fill a JoinTable, a probe in each pipeline of the left input, and runtime filters. */
+/** Compiles a Join: pipelines that fill a JoinBuild, a probe in each pipeline of the left input, and runtime filters. */
 final class JoinCompiler {
     private JoinCompiler() {}
 
     static RowStream compileJoin(PipelineCompiler compiler, PlanNode.Join node, Demand demand) {
         NodeContext context = compiler.createContext(node);
         Demand inputDemand = demand.addColumns(getInputColumns(node)).withFilters(addEquivalentFilters(node, demand));
-        JoinTable storedTable = compiler.recursionScope.findJoinTable(node);
-        RowStream build = storedTable == null ? compileBuild(compiler, node, inputDemand) : null;
-        JoinTable table =
-                build == null ? Objects.requireNonNull(storedTable) : new JoinTable(node, build.columns(), context);
+        JoinBuild storedBuild = compiler.recursionScope.findJoinBuild(node);
+        RowStream buildInput = storedBuild == null ? compileBuild(compiler, node, inputDemand) : null;
+        JoinBuild build = buildInput == null
+                ? Objects.requireNonNull(storedBuild)
+                : new JoinBuild(node, buildInput.columns(), context);
 
         List<Demand.PendingFilter> probeFilters = new ArrayList<>(inputDemand.filters());
-        boolean dropsUnmatchedRows = !JoinTable.keepsUnmatchedProbeRows(node.kind());
+        boolean dropsUnmatchedRows = !node.kind().keepsUnmatchedLeftRows();
         for (int index = 0;
-                build != null && dropsUnmatchedRows && index < node.keys().size();
+                buildInput != null && dropsUnmatchedRows && index < node.keys().size();
                 index++) {
             JoinKey key = node.keys().get(index);
             if (key.nullMatching() == NullMatching.NEVER) {
-                probeFilters.add(new Demand.PendingFilter(key.left(), table.getKeyFilter(index)));
+                probeFilters.add(new Demand.PendingFilter(key.left(), build.getKeyFilter(index)));
             }
         }
         RowStream probe = compiler.compileNode(node.left(), inputDemand.withFilters(probeFilters));
-        if (build != null) {
-            table.scheduleBuild(build.pipelines());
+        if (buildInput != null) {
+            build.scheduleBuild(buildInput.pipelines());
         }
         for (Pipeline pipeline : probe.pipelines()) {
-            pipeline.addDependency(table.getReadyFuture());
-            pipeline.addStopCondition(() -> dropsUnmatchedRows && table.getRowCount() == 0);
+            pipeline.addDependency(build.getReadyFuture());
+            pipeline.addStopCondition(() -> dropsUnmatchedRows && build.isEmpty());
         }
 
         JoinLayout layout = new JoinLayout(
@@ -54,16 +55,17 @@ final class JoinCompiler {
                 probe.columns(),
                 node.kind().emitsLeftColumns() ? Columns.retainColumns(probe.columns(), demand.columns()) : List.of(),
                 node.kind().emitsRightColumns()
-                        ? Columns.retainColumns(table.getColumns(), demand.columns())
+                        ? Columns.retainColumns(build.getColumns(), demand.columns())
                         : List.of());
-        RowStream stream = probe.addOperator(
-                () -> layout.createProbe(table, context), context.statistics(), layout.getOutputColumns());
-        if (JoinTable.hasBuildOutput(node.kind())) {
-            stream = addBuildOutput(compiler, stream, () -> layout.createBuildOutput(table), context);
-        }
-        if (build != null) {
-            stream.getCompletionFuture().thenRun(table::close);
-        }
+        JoinProbe joinProbe =
+                compiler.group.registerResource(new JoinProbe(layout, build, buildInput != null, context));
+        RowStream stream = addFinalOutput(
+                compiler,
+                probe.addOperator(joinProbe::createOperator, context.statistics(), layout.getOutputColumns()),
+                joinProbe,
+                JoinTable.hasBuildOutput(node.kind()),
+                context);
+        stream.getCompletionFuture().thenRun(joinProbe::close);
         return node.keys().isEmpty() && node.kind() == JoinKind.INNER
                 ? compiler.parallelizeStream(stream, demand)
                 : stream;
@@ -74,13 +76,17 @@ final class JoinCompiler {
         return compiler.compileNode(node.right(), buildDemand).retainColumns(demand.columns());
     }
 
-    /** Adds the pipeline that emits build rows once every probe has ended. */
-    private static RowStream addBuildOutput(
-            PipelineCompiler compiler, RowStream probe, Supplier<SourceFactory> source, NodeContext context) {
-        List<Pipeline> pipelines = new ArrayList<>(probe.pipelines());
-        pipelines.addAll(compiler.openStreamAfter(probe.getCompletionFuture(), source, context, probe.columns())
-                .pipelines());
-        return new RowStream(pipelines, probe.columns(), false);
+    /** Adds the pipeline that emits build rows, or joins partitions, once every pipeline of stream has ended. */
+    private static RowStream addFinalOutput(
+            PipelineCompiler compiler, RowStream stream, JoinProbe probe, boolean hasBuildOutput, NodeContext context) {
+        Pipeline finalPipeline = compiler.openStreamAfter(
+                        stream.getCompletionFuture(), probe::createFinalOutput, context, stream.columns())
+                .pipelines()
+                .getFirst();
+        finalPipeline.addStopCondition(() -> !probe.hasFinalOutput());
+        List<Pipeline> pipelines = new ArrayList<>(stream.pipelines());
+        pipelines.add(finalPipeline);
+        return new RowStream(pipelines, stream.columns(), stream.isGenerated() && !hasBuildOutput);
     }
 
     private static Set<Column> getInputColumns(PlanNode.Join node) {

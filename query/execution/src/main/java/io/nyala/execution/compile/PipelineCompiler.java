@@ -1,7 +1,7 @@
 package io.nyala.execution.compile;
 
 import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.exchange.ExchangeInput;
 import io.nyala.execution.exchange.ExchangeOutput;
 import io.nyala.execution.exchange.LocalExchange;
@@ -41,8 +41,8 @@ public final class PipelineCompiler {
         RowStream stream = compiler.compileAllColumns(fragment.root(), fragment.output() == Fragment.Output.RESULT);
         NodeContext context = compiler.createContext(fragment.root());
         if (fragment.output() == Fragment.Output.LOCAL) {
-            RowStore rows = new RowStore(Columns.getTypes(stream.columns()), context);
-            return Pipeline.schedulePipelines(stream.pipelines(), rows.createSinkFactory(() -> Pipeline.READY), context)
+            SpillableRows rows = new SpillableRows(Columns.getTypes(stream.columns()), context);
+            return Pipeline.schedulePipelines(stream.pipelines(), rows.createSinkFactory(), context)
                     .thenRun(() -> environment
                             .sharedResults()
                             .getRowsFuture(fragment.id())
@@ -61,7 +61,7 @@ public final class PipelineCompiler {
 
     /** Returns a stream with at least the demanded columns of node, in any order. */
     RowStream compileNode(PlanNode planNode, Demand demand) {
-        RowStore storedRows = recursionScope.findRows(planNode);
+        SpillableRows storedRows = recursionScope.findRows(planNode);
         if (storedRows != null) {
             return openStream(storedRows.createSourceFactory(), createUnreportedContext(), planNode.getOutputColumns());
         }
@@ -96,18 +96,23 @@ public final class PipelineCompiler {
     }
 
     NodeContext createContext(PlanNode node) {
-        return new NodeContext(
-                node.getClass().getSimpleName(),
-                group,
-                environment.memory(),
-                environment.evaluationContext(),
-                getStatistics(node));
+        return createContext(node.getClass().getSimpleName(), getStatistics(node));
     }
 
     /** Returns the context of a step that is not a plan node, and so has no place in the statistics. */
     NodeContext createUnreportedContext() {
+        return createContext("a row buffer", new NodeStatistics());
+    }
+
+    private NodeContext createContext(String operatorName, NodeStatistics statistics) {
         return new NodeContext(
-                "a row buffer", group, environment.memory(), environment.evaluationContext(), new NodeStatistics());
+                operatorName,
+                group,
+                environment.memory(),
+                environment.spillSpace(),
+                environment.evaluationContext(),
+                statistics,
+                null);
     }
 
     NodeStatistics getStatistics(PlanNode node) {

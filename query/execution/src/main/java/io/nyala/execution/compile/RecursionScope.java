@@ -1,7 +1,7 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.buffer.RowStore;
-import io.nyala.execution.join.JoinTable;
+import io.nyala.execution.buffer.SpillableRows;
+import io.nyala.execution.join.JoinBuild;
 import io.nyala.plan.PlanNode;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -14,28 +14,28 @@ import org.jspecify.annotations.Nullable;
  * join builds that are the same in every iteration. The last two are keyed by node identity.
  */
 record RecursionScope(
-        Map<Integer, RowStore> workTables,
-        IdentityHashMap<PlanNode, RowStore> storedRows,
-        IdentityHashMap<PlanNode, JoinTable> joinTables) {
+        Map<Integer, SpillableRows> workTables,
+        IdentityHashMap<PlanNode, SpillableRows> storedRows,
+        IdentityHashMap<PlanNode, JoinBuild> joinBuilds) {
     static final RecursionScope NONE =
             new RecursionScope(new HashMap<>(), new IdentityHashMap<>(), new IdentityHashMap<>());
 
     RecursionScope copyScope() {
         return new RecursionScope(
-                new HashMap<>(workTables), new IdentityHashMap<>(storedRows), new IdentityHashMap<>(joinTables));
+                new HashMap<>(workTables), new IdentityHashMap<>(storedRows), new IdentityHashMap<>(joinBuilds));
     }
 
-    RowStore getWorkTable(int workTableId) {
+    SpillableRows getWorkTable(int workTableId) {
         return Objects.requireNonNull(workTables.get(workTableId), "a WorkTableScan is outside its RecursiveUnion");
     }
 
     @Nullable
-    RowStore findRows(PlanNode node) {
+    SpillableRows findRows(PlanNode node) {
         return storedRows.get(node);
     }
 
     @Nullable
-    JoinTable findJoinTable(PlanNode node) {
-        return joinTables.get(node);
+    JoinBuild findJoinBuild(PlanNode node) {
+        return joinBuilds.get(node);
     }
 }

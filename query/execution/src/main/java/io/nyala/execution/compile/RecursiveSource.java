@@ -1,8 +1,9 @@
 package io.nyala.execution.compile;
 
 import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.hash.GroupTable;
+import io.nyala.execution.join.JoinBuild;
 import io.nyala.execution.join.JoinTable;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
@@ -30,7 +31,7 @@ final class RecursiveSource {
     private final NodeContext context;
     private final List<DataType> types;
     private final RecursionScope scope;
-    private final RowStore anchorRows;
+    private final SpillableRows anchorRows;
 
     private RecursiveSource(PipelineCompiler compiler, PlanNode.RecursiveUnion node) {
         this.compiler = compiler;
@@ -38,7 +39,7 @@ final class RecursiveSource {
         context = compiler.createContext(node);
         types = Columns.getTypes(node.outputs());
         scope = compiler.recursionScope.copyScope();
-        anchorRows = new RowStore(types, context);
+        anchorRows = new SpillableRows(types, context);
     }
 
     static RowStream compileRecursiveUnion(PipelineCompiler compiler, PlanNode.RecursiveUnion node) {
@@ -52,10 +53,10 @@ final class RecursiveSource {
     }
 
     /** Schedules the pipelines that add the rows of plan to store, which the caller closes. */
-    private static CompletableFuture<Void> storeRows(PipelineCompiler compiler, PlanNode plan, RowStore store) {
+    private static CompletableFuture<Void> storeRows(PipelineCompiler compiler, PlanNode plan, SpillableRows store) {
         return Pipeline.schedulePipelines(
                 compiler.compileAllColumns(plan, true).pipelines(),
-                store.createSinkFactory(() -> Pipeline.READY),
+                store.createSinkFactory(),
                 compiler.createUnreportedContext());
     }
 
@@ -78,20 +79,20 @@ final class RecursiveSource {
         if (scope.findRows(plan) != null) {
             return;
         }
-        if (scope.findJoinTable(plan) != null) {
+        if (scope.findJoinBuild(plan) != null) {
             storeInvariants(plan.getInputs().getFirst(), pipeline);
         } else if (isInvariant(plan)) {
-            RowStore store = new RowStore(Columns.getTypes(plan.getOutputColumns()), context);
+            SpillableRows store = new SpillableRows(Columns.getTypes(plan.getOutputColumns()), context);
             pipeline.addDependency(storeRows(compiler, plan, compiler.group.registerResource(store)));
             scope.storedRows().put(plan, store);
         } else if (plan instanceof PlanNode.Join join
                 && !JoinTable.hasBuildOutput(join.kind())
                 && isInvariant(join.right())) {
             RowStream build = compiler.compileAllColumns(join.right(), false);
-            JoinTable table = new JoinTable(join, build.columns(), compiler.createContext(join));
+            JoinBuild table = new JoinBuild(join, build.columns(), compiler.createContext(join));
             table.scheduleBuild(build.pipelines());
             pipeline.addDependency(table.getReadyFuture());
-            scope.joinTables().put(join, table);
+            scope.joinBuilds().put(join, table);
             storeInvariants(join.left(), pipeline);
         } else {
             plan.getInputs().forEach(input -> storeInvariants(input, pipeline));
@@ -103,27 +104,31 @@ final class RecursiveSource {
         private final @Nullable GroupTable seenRows = node.isDistinct() ? GroupTable.create(types, reservation) : null;
 
         /** The output of the current iteration, and the part of it that has been emitted: the next work table. */
-        private RowStore producedRows = anchorRows;
+        private SpillableRows producedRows = anchorRows;
 
-        private RowStore emittedRows = new RowStore(types, context);
-        private int nextBatchIndex;
+        private SpillableRows emittedRows = new SpillableRows(types, context);
+        private @Nullable Source producedReader;
         private @Nullable TaskGroup iteration;
         private boolean isFinished;
 
         @Override
         public @Nullable Batch pollBatch() {
-            if (!getReadyFuture().isDone()) {
+            if (iteration != null && !iteration.getTerminationFuture().isDone()) {
                 return null;
             }
             // An iteration that was stopped by an error or a cancellation has incomplete rows.
             context.checkCancellation();
-            List<Batch> batches = producedRows.getBatches();
-            if (nextBatchIndex < batches.size()) {
-                Batch batch = removeDuplicates(batches.get(nextBatchIndex++));
-                if (batch.rowCount() > 0) {
-                    emittedRows.addBatch(batch);
-                }
+            if (producedReader == null) {
+                producedReader = producedRows.openDrain();
+            }
+            Batch batch = producedReader.pollBatch();
+            if (batch != null) {
+                batch = removeDuplicates(batch);
+                emittedRows.addBatch(batch);
                 return batch;
+            }
+            if (!producedReader.isFinished()) {
+                return null;
             }
             producedRows.close();
             isFinished = emittedRows.getRowCount() == 0;
@@ -140,6 +145,9 @@ final class RecursiveSource {
 
         @Override
         public CompletableFuture<?> getReadyFuture() {
+            if (producedReader != null) {
+                return producedReader.getReadyFuture();
+            }
             return iteration == null ? Pipeline.READY : iteration.getTerminationFuture();
         }
 
@@ -166,9 +174,9 @@ final class RecursiveSource {
             iteration = group;
             RecursionScope iterationScope = scope.copyScope();
             iterationScope.workTables().put(node.workTableId(), group.registerResource(emittedRows));
-            emittedRows = new RowStore(types, context);
-            producedRows = new RowStore(types, context);
-            nextBatchIndex = 0;
+            emittedRows = new SpillableRows(types, context);
+            producedRows = new SpillableRows(types, context);
+            producedReader = null;
             PipelineCompiler stepCompiler = new PipelineCompiler(compiler.environment, group, iterationScope);
             group.submitAction(storeRows(stepCompiler, node.step(), producedRows), group::stopTasks);
         }

@@ -1,6 +1,6 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.exchange.ExchangeInput;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.filter.ColumnFilter;
@@ -102,7 +102,8 @@ final class SourceCompiler {
     }
 
     static RowStream compileSharedScan(PipelineCompiler compiler, PlanNode.SharedScan node) {
-        CompletableFuture<RowStore> rows = compiler.environment.sharedResults().getRowsFuture(node.sharedId());
+        CompletableFuture<SpillableRows> rows =
+                compiler.environment.sharedResults().getRowsFuture(node.sharedId());
         int[] columnIndexes =
                 node.columnIndexes().stream().mapToInt(Integer::intValue).toArray();
         return compiler.openStreamAfter(

@@ -2,7 +2,7 @@ package io.nyala.execution.exchange;
 
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.buffer.RowPartitioner;
-import io.nyala.execution.pipeline.OperatorContext;
+import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
@@ -19,10 +19,10 @@ public final class ExchangeOutput implements SinkFactory {
     private final List<DataType> types;
     private final int[] hashIndexes;
     private final boolean isPartitioned;
-    private final OperatorContext context;
+    private final NodeContext context;
 
     /** Receives batches of the output columns of fragment's root. */
-    public ExchangeOutput(Fragment fragment, ExchangeSink exchange, OperatorContext context) {
+    public ExchangeOutput(Fragment fragment, ExchangeSink exchange, NodeContext context) {
         List<Column> columns = fragment.root().getOutputColumns();
         this.exchange = exchange;
         this.context = context;
@@ -37,8 +37,8 @@ public final class ExchangeOutput implements SinkFactory {
                 types,
                 hashIndexes,
                 isPartitioned ? exchange.getReceiverCount() : 1,
-                RowPartitioner.Scope.WORKERS,
-                context.createReservation(),
+                RowPartitioner.WORKER_LEVEL,
+                context,
                 this::sendBatch);
         return new Sink() {
             @Override

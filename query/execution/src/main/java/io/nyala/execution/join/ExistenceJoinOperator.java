@@ -14,6 +14,7 @@ final class ExistenceJoinOperator implements Operator {
     private final JoinKind kind;
     private final JoinTable table;
     private final PairFinder finder;
+    private final @Nullable ProbeMatches earlierMatches;
     private final int[] outputIndexes;
     private @Nullable Batch input;
     private int pass;
@@ -23,10 +24,12 @@ final class ExistenceJoinOperator implements Operator {
 
     private boolean[] isPaired = new boolean[0];
 
-    ExistenceJoinOperator(JoinLayout layout, JoinTable table, PairFinder finder) {
+    ExistenceJoinOperator(
+            JoinLayout layout, JoinTable table, PairFinder finder, @Nullable ProbeMatches earlierMatches) {
         this.kind = layout.join().kind();
         this.table = table;
         this.finder = finder;
+        this.earlierMatches = earlierMatches;
         outputIndexes = Columns.getIndexes(layout.probeColumns(), layout.probeOutputs());
     }
 
@@ -54,6 +57,9 @@ final class ExistenceJoinOperator implements Operator {
         input = batch;
         pass = JoinTable.MATCH_PASS;
         isMatched = new boolean[kind.emitsLeftColumns() ? batch.rowCount() : 0];
+        if (earlierMatches != null) {
+            earlierMatches.loadMatches(isMatched);
+        }
         isPaired = isMatched;
         finder.startPass(batch, pass, !finder.hasCondition());
     }
@@ -76,7 +82,12 @@ final class ExistenceJoinOperator implements Operator {
             return Batches.EMPTY;
         }
         input = null;
-        return kind.emitsLeftColumns() ? createOutput(batch) : null;
+        if (earlierMatches != null) {
+            earlierMatches.saveMatches(isMatched, isPaired);
+        }
+        return kind.emitsLeftColumns() && (earlierMatches == null || earlierMatches.isLastBlock())
+                ? createOutput(batch)
+                : null;
     }
 
     private void recordPairs() {

@@ -15,6 +15,7 @@ import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns that a probe reads and emits.
@@ -33,15 +34,16 @@ public record JoinLayout(
         return columns;
     }
 
-    public Operator createProbe(JoinTable table, NodeContext context) {
+    /** @param matches null if table holds all build rows that the probe rows can match */
+    Operator createProbe(JoinTable table, @Nullable ProbeMatches matches, NodeContext context) {
         PairFinder finder = new PairFinder(this, table, context.evaluationContext());
         return join.kind().emitsLeftColumns() && join.kind().emitsRightColumns()
-                ? new PairJoinOperator(this, table, finder)
-                : new ExistenceJoinOperator(this, table, finder);
+                ? new PairJoinOperator(this, table, finder, matches)
+                : new ExistenceJoinOperator(this, table, finder, matches);
     }
 
     /** Returns the build rows that the join emits after the probe has ended. */
-    public SourceFactory createBuildOutput(JoinTable table) {
+    SourceFactory createBuildOutput(JoinTable table) {
         int[] columnIndexes = Columns.getIndexes(table.getColumns(), buildOutputs);
         return new RangeSourceFactory(table.getRowCount(), false, (firstRow, rowCount) -> {
             boolean[] isMatched = table.getPairedRows(JoinTable.MATCH_PASS);

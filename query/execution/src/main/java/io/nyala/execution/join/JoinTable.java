@@ -3,12 +3,12 @@ package io.nyala.execution.join;
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
-import io.nyala.execution.pipeline.Pipeline;
-import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.Sources;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The build side of a join, which all instances of the probe share.
+ * Rows of the build side of a join in memory, with their indexes. Several instances may probe it at once.
  *
  * <p>A probe makes one pass over the index of all keys. A mark join with the key of IN makes two more over the other
  * keys, which find the pairs whose comparison is unknown: any probe row with build rows whose key is NULL, and probe
@@ -33,13 +33,15 @@ public final class JoinTable implements AutoCloseable {
     static final int NULL_BUILD_KEY_PASS = 1;
     static final int NULL_PROBE_KEY_PASS = 2;
 
+    /** The chain and up to four hash slots for each row, in one index. */
+    private static final int INDEX_BYTES_PER_ROW = 36;
+
     private final PlanNode.Join join;
     private final List<Column> columns;
     private final NodeContext context;
     private final RowStore store;
     private final MemoryReservation reservation;
-    private final CompletableFuture<Void> readyFuture = new CompletableFuture<>();
-    private final List<KeyFilter> keyFilters = new ArrayList<>();
+    private final List<KeyFilter> keyFilters;
     private final int unknownKeyIndex;
     private final JoinIndex[] indexes;
 
@@ -49,20 +51,19 @@ public final class JoinTable implements AutoCloseable {
     private Vector[] vectors = new Vector[0];
     private int rowCount;
 
-    /** @param columns the layout of the build side's batches */
-    public JoinTable(PlanNode.Join join, List<Column> columns, NodeContext context) {
+    /**
+     * @param columns the layout of the build side's batches
+     * @param keyFilters one per key, or none
+     */
+    JoinTable(PlanNode.Join join, List<Column> columns, List<KeyFilter> keyFilters, NodeContext context) {
         this.join = join;
         this.columns = columns;
         this.context = context;
         store = new RowStore(Columns.getTypes(columns), context);
         reservation = context.createReservation();
-        int unknownIndex = -1;
-        for (JoinKey key : join.keys()) {
-            unknownIndex = key.nullMatching() == NullMatching.UNKNOWN ? keyFilters.size() : unknownIndex;
-            keyFilters.add(new KeyFilter(readyFuture));
-        }
-        unknownKeyIndex = join.mark() == null ? -1 : unknownIndex;
-        indexes = new JoinIndex[unknownKeyIndex < 0 ? 1 : 3];
+        this.keyFilters = keyFilters;
+        unknownKeyIndex = findUnknownKeyIndex(join);
+        indexes = new JoinIndex[countPasses(join)];
         pairedRows = new boolean[indexes.length][0];
     }
 
@@ -71,40 +72,37 @@ public final class JoinTable implements AutoCloseable {
         return kind == JoinKind.RIGHT || kind == JoinKind.FULL || !kind.emitsLeftColumns();
     }
 
-    /** Whether a probe row without a match affects the output of a join of kind. */
-    public static boolean keepsUnmatchedProbeRows(JoinKind kind) {
-        return switch (kind) {
-            case LEFT, FULL, SINGLE, ANTI, MARK -> true;
-            case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI, RIGHT_MARK -> false;
-        };
+    /** Returns the index of the key of IN in a mark join, or -1. */
+    static int findUnknownKeyIndex(PlanNode.Join join) {
+        int unknownIndex = -1;
+        for (int index = 0; join.mark() != null && index < join.keys().size(); index++) {
+            unknownIndex = join.keys().get(index).nullMatching() == NullMatching.UNKNOWN ? index : unknownIndex;
+        }
+        return unknownIndex;
     }
 
-    /** Schedules the pipelines that fill this table. Scans must have subscribed to the key filters before. */
-    public void scheduleBuild(List<Pipeline> pipelines) {
-        SinkFactory sink = store.createSinkFactory(this::buildIndexes);
-        context.group().registerResource(this);
-        context.group()
-                .submitAction(Pipeline.schedulePipelines(pipelines, sink, context), () -> readyFuture.complete(null));
+    /** Returns the peak heap bytes of a table of rows, or Long.MAX_VALUE if no table can hold them. */
+    static long getRequiredBytes(PlanNode.Join join, SpillableRows rows) {
+        return RowStore.getRequiredBytes(rows, (long) INDEX_BYTES_PER_ROW * countPasses(join));
     }
 
-    public CompletableFuture<Void> getReadyFuture() {
-        return readyFuture;
+    /** Reads batches of input until it ends or the table needs maxBytes, closes input, and indexes the rows. */
+    CompletableFuture<?> loadRows(Source input, long maxBytes) {
+        long bytesPerRow = (long) INDEX_BYTES_PER_ROW * indexes.length;
+        Source block = Sources.stopWhen(
+                input, () -> store.getRowCount() > 0 && store.getRequiredBytes(bytesPerRow) >= maxBytes);
+        return context.runSource(store.addRows(block)).thenCompose(_ -> buildIndexes());
     }
 
-    public KeyFilter getKeyFilter(int keyIndex) {
-        return keyFilters.get(keyIndex);
-    }
-
-    public List<Column> getColumns() {
+    List<Column> getColumns() {
         return columns;
     }
 
     /** Returns the row count, which is also the index of the row of NULLs that pads unmatched probe rows. */
-    public int getRowCount() {
+    int getRowCount() {
         return rowCount;
     }
 
-    /** Drops the rows and indexes. Runtime filters stay usable. */
     @Override
     public void close() {
         vectors = new Vector[0];
@@ -148,9 +146,13 @@ public final class JoinTable implements AutoCloseable {
         return otherKeys.toArray(new Vector[0]);
     }
 
+    private static int countPasses(PlanNode.Join join) {
+        return findUnknownKeyIndex(join) < 0 ? 1 : 3;
+    }
+
     private CompletableFuture<?> buildIndexes() {
         rowCount = store.getRowCount();
-        if (join.kind().emitsRightColumns() && keepsUnmatchedProbeRows(join.kind())) {
+        if (join.kind().emitsRightColumns() && join.kind().keepsUnmatchedLeftRows()) {
             store.addBatch(new Batch(Batches.createNullColumns(columns, 1), 1));
         }
         return store.concatenateInParallel().thenCompose(this::indexRows);
@@ -177,11 +179,11 @@ public final class JoinTable implements AutoCloseable {
         }
         return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
                 .thenCompose(_ -> {
-                    if (indexes[MATCH_PASS] instanceof DenseJoinIndex index) {
+                    if (!keyFilters.isEmpty() && indexes[MATCH_PASS] instanceof DenseJoinIndex index) {
                         keyFilters.getFirst().adoptIndex(index);
                     }
-                    CompletableFuture<?>[] filterFutures = new CompletableFuture<?>[keys.length];
-                    for (int index = 0; index < keys.length; index++) {
+                    CompletableFuture<?>[] filterFutures = new CompletableFuture<?>[keyFilters.size()];
+                    for (int index = 0; index < filterFutures.length; index++) {
                         filterFutures[index] = keyFilters.get(index).computeFilter(keys[index], scope);
                     }
                     return CompletableFuture.allOf(filterFutures);

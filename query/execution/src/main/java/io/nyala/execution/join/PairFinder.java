@@ -61,9 +61,13 @@ final class PairFinder {
         conditionProbeIndexes = Columns.getIndexes(layout.probeColumns(), conditionColumns);
         conditionBuildIndexes = Columns.getIndexes(table.getColumns(), buildColumns);
         conditionColumns.addAll(buildColumns);
-        condition = join.condition() instanceof Literal literal && Boolean.TRUE.equals(literal.value())
-                ? null
-                : ExpressionCompiler.compileFilter(join.condition(), conditionColumns, context);
+        condition = hasCondition(join)
+                ? ExpressionCompiler.compileFilter(join.condition(), conditionColumns, context)
+                : null;
+    }
+
+    static boolean hasCondition(PlanNode.Join join) {
+        return !(join.condition() instanceof Literal literal && Boolean.TRUE.equals(literal.value()));
     }
 
     boolean hasCondition() {

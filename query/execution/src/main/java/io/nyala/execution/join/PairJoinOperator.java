@@ -16,6 +16,7 @@ final class PairJoinOperator implements Operator {
     private final JoinKind kind;
     private final JoinTable table;
     private final PairFinder finder;
+    private final @Nullable ProbeMatches earlierMatches;
     private final int[] probeOutputIndexes;
     private final int[] buildOutputIndexes;
     private @Nullable Batch input;
@@ -23,10 +24,11 @@ final class PairJoinOperator implements Operator {
     /** The probe rows that have a pair, if the join emits the others too. */
     private boolean @Nullable [] isMatched;
 
-    PairJoinOperator(JoinLayout layout, JoinTable table, PairFinder finder) {
+    PairJoinOperator(JoinLayout layout, JoinTable table, PairFinder finder, @Nullable ProbeMatches earlierMatches) {
         this.kind = layout.join().kind();
         this.table = table;
         this.finder = finder;
+        this.earlierMatches = earlierMatches;
         probeOutputIndexes = Columns.getIndexes(layout.probeColumns(), layout.probeOutputs());
         buildOutputIndexes = Columns.getIndexes(table.getColumns(), layout.buildOutputs());
     }
@@ -35,7 +37,10 @@ final class PairJoinOperator implements Operator {
     public void pushBatch(Batch batch) {
         input = batch;
         finder.startPass(batch, JoinTable.MATCH_PASS, false);
-        isMatched = JoinTable.keepsUnmatchedProbeRows(kind) ? new boolean[batch.rowCount()] : null;
+        isMatched = kind.keepsUnmatchedLeftRows() ? new boolean[batch.rowCount()] : null;
+        if (isMatched != null && earlierMatches != null) {
+            earlierMatches.loadMatches(isMatched);
+        }
     }
 
     @Override
@@ -54,11 +59,12 @@ final class PairJoinOperator implements Operator {
         if (JoinTable.hasBuildOutput(kind)) {
             ExistenceJoinOperator.setFlags(table.getPairedRows(JoinTable.MATCH_PASS), buildRows, pairCount);
         }
-        if (finder.isUnique() && pairCount == batch.rowCount()) {
+        boolean isDecided = finder.isUnique() && earlierMatches == null;
+        if (isDecided && pairCount == batch.rowCount()) {
             input = null;
             return createOutput(batch, null, buildRows, pairCount);
         }
-        if (isMatched != null && finder.isUnique()) {
+        if (isMatched != null && isDecided) {
             input = null;
             int[] paddedRows = new int[batch.rowCount()];
             Arrays.fill(paddedRows, table.getRowCount());
@@ -84,7 +90,11 @@ final class PairJoinOperator implements Operator {
         }
     }
 
-    private Batch emitUnmatchedRows(Batch batch, boolean[] flags) {
+    private @Nullable Batch emitUnmatchedRows(Batch batch, boolean[] flags) {
+        if (earlierMatches != null && !earlierMatches.isLastBlock()) {
+            earlierMatches.saveMatches(flags, flags);
+            return null;
+        }
         int[] probeRows = new int[flags.length];
         int rowCount = Batches.selectRows(flags, flags.length, false, probeRows);
         int[] buildRows = new int[rowCount];

@@ -24,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryPool {
     static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
 
+    /** A query that holds less does not wait for the revocations of others. */
+    private static final long MIN_THROTTLED_BYTES = 1 << 20;
+
     private final MemoryAccount account;
     private final Set<QueryMemory> queries = new HashSet<>();
     private final Set<QueryMemory> throttledQueries = new HashSet<>();
     private final Deque<Waiter> waiters = new ArrayDeque<>();
     private volatile boolean isUnderPressure;
+    private volatile boolean hasRevocations;
 
     private record Waiter(MemoryReservation reservation, long byteCount, CompletableFuture<Void> future) {}
 
@@ -112,7 +116,11 @@ public final class MemoryPool {
         });
     }
 
-    synchronized CompletableFuture<Void> getRevocationFuture(QueryMemory query) {
+    CompletableFuture<Void> getRevocationFuture(QueryMemory query) {
+        return hasRevocations ? throttleQuery(query) : READY;
+    }
+
+    private synchronized CompletableFuture<Void> throttleQuery(QueryMemory query) {
         if (!isThrottled(query)) {
             return READY;
         }
@@ -156,6 +164,7 @@ public final class MemoryPool {
                     queries, account.getBytesToRevoke(waiters.isEmpty() ? 0 : waiters.element().byteCount), actions);
             wakeThrottledQueries(actions);
             isUnderPressure = account.getGrantableBytes() < 0;
+            hasRevocations = account.revokingBytes > 0;
             query.exceedsGrantLimit = query.account.getGrantableBytes() < 0;
         }
         actions.forEach(Runnable::run);
@@ -243,7 +252,9 @@ public final class MemoryPool {
     }
 
     private boolean isThrottled(QueryMemory query) {
-        return !query.isClosed && (account.awaitsRevocation() || query.account.awaitsRevocation());
+        return !query.isClosed
+                && query.account.reservedBytes >= MIN_THROTTLED_BYTES
+                && (account.awaitsRevocation() || query.account.awaitsRevocation());
     }
 
     private void wakeThrottledQueries(List<Runnable> actions) {

@@ -2,19 +2,47 @@ package io.nyala.execution.pipeline;
 
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.QueryMemory;
+import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.function.EvaluationContext;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** The OperatorContext of a plan node, with the additions that this module's operators use. */
+/**
+ * The OperatorContext of a plan node, with the additions that this module's operators use.
+ *
+ * @param parent the reservation that includes those of createReservation, or null if they stand alone
+ */
 public record NodeContext(
         String operatorName,
         TaskGroup group,
         QueryMemory memory,
+        SpillSpace spillSpace,
         EvaluationContext evaluationContext,
-        NodeStatistics statistics)
+        NodeStatistics statistics,
+        @Nullable MemoryReservation parent)
         implements OperatorContext {
+    private static final long MIN_BUFFER_BYTES = 1 << 20;
+
+    /** Each of the buffers that getBufferBytes bounds takes this share of one thread's part of the memory limit. */
+    private static final double BUFFER_SHARE = 0.125;
+
+    public NodeContext withParent(MemoryReservation newParent) {
+        return new NodeContext(operatorName, group, memory, spillSpace, evaluationContext, statistics, newParent);
+    }
+
+    /** Returns the size for a buffer of one instance that cannot be spilled, but can be flushed downstream. */
+    public long getBufferBytes() {
+        long shareBytes = (long) (BUFFER_SHARE * (double) memory.getLimitBytes() / getThreadCount());
+        return Math.min(
+                spillSpace.getThresholdBytes(),
+                memory.isUnderPressure() ? MIN_BUFFER_BYTES : Math.max(MIN_BUFFER_BYTES, shareBytes));
+    }
+
     @Override
     public EvaluationContext getEvaluationContext() {
         return evaluationContext;
@@ -27,7 +55,7 @@ public record NodeContext(
 
     @Override
     public MemoryReservation createReservation() {
-        return memory.createReservation(operatorName);
+        return parent == null ? memory.createReservation(operatorName) : parent.createChild();
     }
 
     @Override
@@ -50,5 +78,30 @@ public record NodeContext(
             job.accept(index);
             statistics.addCpuNanos(System.nanoTime() - startNanos);
         });
+    }
+
+    /** Polls source to its end and closes it. The calling thread takes the first steps, and a task the rest. */
+    public CompletableFuture<Void> runSource(Source source) {
+        return SourceTask.startTask(source, true, this);
+    }
+
+    /** Reads input with as many tasks as it can use, each of which runs the source that wrapper makes of its part. */
+    public CompletableFuture<Void> runSources(SourceFactory input, UnaryOperator<Source> wrapper) {
+        CompletableFuture<?>[] futures =
+                new CompletableFuture<?>[Math.clamp(input.getUsefulInstanceCount(), 1, getThreadCount())];
+        Arrays.setAll(futures, _ -> SourceTask.startTask(wrapper.apply(input.createSource()), false, this));
+        return CompletableFuture.allOf(futures);
+    }
+
+    /** Runs job as a task. Its failure fails the query, and the future then never completes. */
+    public <T> CompletableFuture<T> submitJob(Supplier<T> job) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        group.submitAction(TaskGroup.READY, () -> {
+            long startNanos = System.nanoTime();
+            T result = job.get();
+            statistics.addCpuNanos(System.nanoTime() - startNanos);
+            future.complete(result);
+        });
+        return future;
     }
 }

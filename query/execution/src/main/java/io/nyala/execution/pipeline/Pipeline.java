@@ -1,5 +1,6 @@
 package io.nyala.execution.pipeline;
 
+import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.task.TaskGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class Pipeline {
     public static final CompletableFuture<Void> READY = TaskGroup.READY;
 
     final TaskGroup group;
+    final QueryMemory memory;
     final SourceFactory source;
     final NodeStatistics sourceStatistics;
     final List<Stage> stages = new ArrayList<>();
@@ -34,6 +36,7 @@ public final class Pipeline {
 
     public Pipeline(SourceFactory source, NodeContext context, InstanceCounts instanceCounts) {
         this.group = context.group();
+        this.memory = context.memory();
         this.source = source;
         this.sourceStatistics = context.statistics();
         this.instanceCounts = instanceCounts;

@@ -45,7 +45,10 @@ final class PipelineTask extends Task {
     protected @Nullable CompletableFuture<?> runUntil(long deadlineNanos) {
         stepStartNanos = System.nanoTime();
         while (firstLiveStage <= operators.length && !sinkFactory.isSatisfied()) {
-            CompletableFuture<?> future = currentStage == 0 ? pollSource() : pollOperator();
+            CompletableFuture<?> future = pipeline.memory.getRevocationFuture();
+            if (future.isDone()) {
+                future = currentStage == 0 ? pollSource() : pollOperator();
+            }
             if (future != Pipeline.READY && (!future.isDone() || future.isCompletedExceptionally())) {
                 return future;
             }

@@ -3,11 +3,16 @@ package io.nyala.execution.sort;
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
+import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.execution.pipeline.WorkingSet;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
@@ -15,15 +20,20 @@ import io.nyala.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Collects rows, sorts them in parallel, and emits the first rowLimit of them in order. */
-public final class SortedRows {
+/**
+ * Collects rows, and emits the first rowLimit of them in order. Rows that fit the query's memory are sorted together by
+ * all threads, and more go to an ExternalSorter.
+ */
+public final class SortedRows implements SinkFactory {
     private final List<Column> columns;
     private final List<SortKey> keys;
     private final long rowLimit;
     private final NodeContext context;
-    private final RowStore store;
-    private final MemoryReservation reservation;
+    private final SpillableRows unsortedRows;
+    private final ExternalSorter externalSorter;
+    private final WorkingSet workingSet;
     private Batch batch = Batches.EMPTY;
     private int[] sortedRows = new int[0];
 
@@ -32,8 +42,9 @@ public final class SortedRows {
         this.keys = keys;
         this.rowLimit = rowLimit;
         this.context = context;
-        store = context.group().registerResource(new RowStore(Columns.getTypes(columns), context));
-        reservation = context.group().registerResource(context.createReservation());
+        unsortedRows = new SpillableRows(Columns.getTypes(columns), context);
+        externalSorter = new ExternalSorter(columns, keys, rowLimit, context);
+        workingSet = new WorkingSet(context);
     }
 
     /** Returns the heap bytes that sorting rowCount rows by keys needs besides the rows. */
@@ -41,27 +52,73 @@ public final class SortedRows {
         return (long) rowCount * (RowSorter.BYTES_PER_ROW + 4 * keys.size());
     }
 
-    public SinkFactory createSinkFactory() {
-        return store.createSinkFactory(() -> store.concatenateInParallel().thenCompose(this::sortBatch));
+    @Override
+    public Sink createSink() {
+        return Sink.switchSink(
+                unsortedRows.createSink(),
+                () -> unsortedRows.isSpilled() || getRequiredBytes() > WorkingSet.getMaxBytes(context),
+                externalSorter::createSink);
+    }
+
+    @Override
+    public CompletableFuture<?> finishInput() {
+        if (externalSorter.hasRuns() || !workingSet.tryReserve(getRequiredBytes(), WorkingSet.getMaxBytes(context))) {
+            return context.runSources(unsortedRows.createDrainFactory(), externalSorter::addRows);
+        }
+        RowStore store = new RowStore(unsortedRows.getTypes(), workingSet.getContext());
+        return context.runSource(store.addRows(unsortedRows.openDrain()))
+                .thenCompose(_ -> store.concatenateInParallel())
+                .thenCompose(this::sortBatch);
     }
 
     /** Called after the sink has finished. */
     public SourceFactory createSourceFactory(List<Column> outputs) {
-        Vector[] vectors = Batches.selectColumns(batch, Columns.getIndexes(columns, outputs));
+        int[] outputIndexes = Columns.getIndexes(columns, outputs);
+        return SourceFactory.createOrdered(() -> Sources.runOnClose(
+                externalSorter.hasRuns() ? readRuns(outputIndexes) : readBatch(outputIndexes), this::close));
+    }
+
+    @Override
+    public void close() {
+        batch = Batches.EMPTY;
+        sortedRows = new int[0];
+        unsortedRows.close();
+        externalSorter.close();
+        workingSet.close();
+    }
+
+    private long getRequiredBytes() {
+        return RowStore.getRequiredBytes(unsortedRows, getSortBytes(1, keys));
+    }
+
+    private Source readBatch(int[] outputIndexes) {
+        Vector[] vectors = Batches.selectColumns(batch, outputIndexes);
         return new RangeSourceFactory(getOutputRowCount(), true, (firstRow, rowCount) -> {
-            int[] rows = Arrays.copyOfRange(sortedRows, firstRow, firstRow + rowCount);
-            return new Batch(Batches.gatherColumns(vectors, rows, rowCount), rowCount);
+                    int[] rows = Arrays.copyOfRange(sortedRows, firstRow, firstRow + rowCount);
+                    return new Batch(Batches.gatherColumns(vectors, rows, rowCount), rowCount);
+                })
+                .createSource();
+    }
+
+    private Source readRuns(int[] outputIndexes) {
+        AtomicLong remainingCount = new AtomicLong(rowLimit);
+        Source rows = Sources.mapBatches(externalSorter.openMerge(), merged -> {
+            int rowCount = (int) Math.min(merged.rowCount(), remainingCount.getAndAdd(-merged.rowCount()));
+            return new Batch(Batches.selectColumns(merged, outputIndexes), merged.rowCount()).sliceRows(0, rowCount);
         });
+        return Sources.stopWhen(rows, () -> remainingCount.get() <= 0);
     }
 
     private CompletableFuture<Void> sortBatch(Batch allRows) {
         batch = allRows;
+        MemoryReservation reservation = workingSet.getContext().createReservation();
         reservation.setBytes(getSortBytes(batch.rowCount(), keys));
         return new RowSorter(SortColumn.createColumns(batch, columns, keys), batch.rowCount(), getOutputRowCount())
                 .sortInParallel(context)
                 .thenAccept(rows -> {
                     sortedRows = rows;
                     reservation.setBytes(rows.length * 4L);
+                    workingSet.releaseUnusedBytes();
                 });
     }
 

@@ -54,6 +54,11 @@ public final class TopNOperator implements Operator {
         if (candidates.getRowCount() >= Math.max(2 * rowLimit, MIN_PRUNED_ROW_COUNT)) {
             pruneCandidates();
         }
+        if (candidates.getRetainedBytes() > context.getBufferBytes()) {
+            // The SortedRows can spill these candidates, and this operator cannot.
+            output = candidates.getBatches().iterator();
+            candidates.close();
+        }
     }
 
     @Override

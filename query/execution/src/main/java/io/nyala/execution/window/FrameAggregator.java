@@ -3,14 +3,20 @@ package io.nyala.execution.window;
 import io.nyala.execution.buffer.BatchSplitter;
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.RangeSourceFactory;
+import io.nyala.execution.pipeline.Source;
 import io.nyala.function.Accumulator;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.FunctionRegistry;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.ArrayDeque;
@@ -18,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,46 +39,43 @@ final class FrameAggregator implements WindowEvaluator {
     private final WindowCall call;
     private final WindowInput input;
     private final NodeContext context;
-    private final MemoryReservation reservation;
+
     private final AggregateFunction function;
 
     /** For each input row, and for the end, the number of earlier rows that pass the filter; null without a filter. */
-    private final int @Nullable [] filteredPositions;
+    private final @Nullable IndexedRows filteredPositions;
 
     /** Level 0 holds the arguments of the rows that pass the filter. */
-    private final List<Batch> levels = new ArrayList<>();
+    private final List<Level> levels = new ArrayList<>();
+
+    private record Level(IndexedRows rows, int[] columnIndexes) {}
 
     /** The runs at nodeIndexes of one level, to be merged into the frames at frameIds. */
     private record Merge(int level, int[] frameIds, int[] nodeIndexes, int count) {}
 
     private record States(Accumulator accumulator, MemoryReservation reservation) {}
 
-    FrameAggregator(WindowCall call, WindowInput input, NodeContext context, MemoryReservation reservation) {
+    FrameAggregator(WindowCall call, WindowInput input, NodeContext context) {
         this.call = call;
         this.input = input;
         this.context = context;
-        this.reservation = reservation;
         function = FunctionRegistry.getAggregate(call.name(), Columns.getTypes(call.arguments()));
-        int rowCount = input.batch().rowCount();
-        Batch arguments =
-                new Batch(call.arguments().stream().map(input::getColumn).toArray(Vector[]::new), rowCount);
-        if (call.filter() == null) {
+        int[] argumentIndexes =
+                call.arguments().stream().mapToInt(input::getColumnIndex).toArray();
+        Column filter = call.filter();
+        if (filter == null) {
             filteredPositions = null;
-            levels.add(arguments);
+            levels.add(new Level(input.rows(), argumentIndexes));
             return;
         }
-        reservation.addBytes(rowCount * (8L + 9L * call.arguments().size()));
-        int[] passingRows = new int[rowCount];
-        int passingCount = Batches.selectTrueRows(input.getColumn(call.filter()), rowCount, passingRows);
-        int[] positions = new int[rowCount + 1];
-        for (int index = 0; index < passingCount; index++) {
-            positions[passingRows[index] + 1] = 1;
-        }
-        for (int row = 1; row <= rowCount; row++) {
-            positions[row] += positions[row - 1];
-        }
-        filteredPositions = positions;
-        levels.add(arguments.gatherRows(passingRows, passingCount));
+        int inputRowCount = input.rows().getRowCount();
+        filteredPositions = countPassingRows(filter);
+        levels.add(storeLevel(Columns.getTypes(call.arguments()), inputRowCount, (firstRow, rowCount) -> {
+            int[] rows = new int[rowCount];
+            int passingCount = Batches.selectTrueRows(input.sliceColumn(filter, firstRow, rowCount), rowCount, rows);
+            Arrays.setAll(rows, index -> firstRow + rows[index]);
+            return new Batch(input.rows().gatherColumns(argumentIndexes, rows, passingCount), passingCount);
+        }));
     }
 
     @Override
@@ -79,6 +83,34 @@ final class FrameAggregator implements WindowEvaluator {
         try (MemoryReservation frameReservation = context.createReservation()) {
             return evaluateFrames(firstRow, rowCount, createStates(frameReservation));
         }
+    }
+
+    private IndexedRows countPassingRows(Column filter) {
+        int inputRowCount = input.rows().getRowCount();
+        AtomicLong passingCount = new AtomicLong();
+        return storeLevel(List.of(DataType.INTEGER), inputRowCount + 1, (firstRow, rowCount) -> {
+                    LongVector flags = (LongVector)
+                            input.sliceColumn(filter, firstRow, Math.min(rowCount, inputRowCount - firstRow));
+                    long[] positions = new long[rowCount];
+                    long position = passingCount.get();
+                    for (int index = 0; index < rowCount; index++) {
+                        positions[index] = position;
+                        position += index < flags.size() && !flags.isNull(index) ? flags.values()[index] : 0;
+                    }
+                    passingCount.set(position);
+                    return SegmentWriter.createIntegerBatch(positions, rowCount);
+                })
+                .rows();
+    }
+
+    /** Stores the batches that reader returns for consecutive ranges of rowCount rows. */
+    private Level storeLevel(List<DataType> types, int rowCount, RangeSourceFactory.RangeReader reader) {
+        Source batches = new RangeSourceFactory(rowCount, true, reader).createSource();
+        IndexedRows rows = input.storage().storeRows(types, () -> {
+            context.checkCancellation();
+            return batches.pollBatch();
+        });
+        return new Level(rows, RowRanges.getRange(0, types.size()));
     }
 
     private Vector evaluateFrames(int firstRow, int rowCount, States states) {
@@ -116,9 +148,10 @@ final class FrameAggregator implements WindowEvaluator {
 
     private int[] mapPositions(int[] positions, int[] frameRows, int frameCount) {
         int[] framePositions = ArrayGather.gatherInts(positions, frameRows, frameCount);
-        return filteredPositions == null
-                ? framePositions
-                : ArrayGather.gatherInts(filteredPositions, framePositions, frameCount);
+        for (int frame = 0; filteredPositions != null && frame < frameCount; frame++) {
+            framePositions[frame] = filteredPositions.getInt(0, framePositions[frame]);
+        }
+        return framePositions;
     }
 
     private static Merge listRows(FramePart part, int totalLength) {
@@ -179,9 +212,9 @@ final class FrameAggregator implements WindowEvaluator {
         if (merge.count() == 0) {
             return;
         }
+        Level level = getLevel(merge.level());
         Batch nodes = new Batch(
-                Batches.gatherColumns(getLevel(merge.level()).columns(), merge.nodeIndexes(), merge.count()),
-                merge.count());
+                level.rows().gatherColumns(level.columnIndexes(), merge.nodeIndexes(), merge.count()), merge.count());
         int firstIndex = 0;
         for (Batch slice : BatchSplitter.splitBatch(nodes)) {
             int[] frameIds = slice == nodes
@@ -197,22 +230,25 @@ final class FrameAggregator implements WindowEvaluator {
         }
     }
 
-    private synchronized Batch getLevel(int level) {
+    private synchronized Level getLevel(int level) {
         while (levels.size() <= level) {
-            int nodeCount = levels.getLast().rowCount() / 2;
-            States states = createStates(reservation.createChild());
-            for (int firstChild = 0; firstChild < 2 * nodeCount; firstChild += Batch.TARGET_ROW_COUNT) {
-                context.checkCancellation();
-                int[] children =
-                        RowRanges.getRange(firstChild, Math.min(Batch.TARGET_ROW_COUNT, 2 * nodeCount - firstChild));
-                int[] parents = new int[children.length];
-                for (int index = 0; index < parents.length; index++) {
-                    parents[index] = children[index] >> 1;
-                }
-                applyMerge(new Merge(levels.size() - 1, parents, children, children.length), states, nodeCount);
-            }
-            levels.add(new Batch(states.accumulator().getStates(0, nodeCount), nodeCount));
+            levels.add(storeLevel(
+                    function.getStateTypes(), levels.getLast().rows().getRowCount() / 2, this::mergeChildren));
         }
         return levels.get(level);
+    }
+
+    /** Returns the states of nodeCount nodes of the level after the last. */
+    private Batch mergeChildren(int firstNode, int nodeCount) {
+        int[] parents = new int[2 * nodeCount];
+        for (int index = 0; index < parents.length; index++) {
+            parents[index] = index >> 1;
+        }
+        try (MemoryReservation reservation = context.createReservation()) {
+            States states = createStates(reservation);
+            int[] children = RowRanges.getRange(2 * firstNode, parents.length);
+            applyMerge(new Merge(levels.size() - 1, parents, children, children.length), states, nodeCount);
+            return new Batch(states.accumulator().getStates(0, nodeCount), nodeCount);
+        }
     }
 }

@@ -4,6 +4,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.FrameUnit;
+import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.plan.SortKey;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.DataType;
@@ -11,6 +13,7 @@ import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Values;
+import io.nyala.vector.Vector;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 
@@ -25,9 +28,8 @@ record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
             case PRECEDING, FOLLOWING -> {
                 FlatVector values = input.sliceColumn(Objects.requireNonNull(bound.value()), firstRow, rowCount);
                 if (frame.unit() == FrameUnit.RANGE) {
-                    FlatVector keys = input.getColumn(Objects.requireNonNull(frame.rangeKey()))
-                            .toFlat();
-                    yield row -> findRangeBound(keys, row, values, row - firstRow);
+                    int keyIndex = input.getColumnIndex(Objects.requireNonNull(frame.rangeKey()));
+                    yield row -> findRangeBound(keyIndex, row, values, row - firstRow);
                 }
                 int sign = bound.kind() == BoundKind.PRECEDING ? -1 : 1;
                 yield row -> moveBound(row, sign * getOffset((LongVector) values, row - firstRow) + (isStart ? 0 : 1));
@@ -61,14 +63,15 @@ record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
         if (frame.unit() == FrameUnit.ROWS) {
             return Math.clamp(row + distance, partitionStart, partitionEnd);
         }
-        int[] groupIds = input.peers().ids();
-        int group = Math.clamp(groupIds[row] + distance, groupIds[partitionStart], groupIds[partitionEnd - 1] + 1);
-        return input.peers().starts()[group];
+        Segments peers = input.peers();
+        return peers.getFirstRow(Math.clamp(
+                peers.getId(row) + distance, peers.getId(partitionStart), peers.getId(partitionEnd - 1) + 1));
     }
 
     /** Returns the first row of the partition that sorts after the bound, or for a start, at or after it. */
-    private int findRangeBound(FlatVector keys, int row, FlatVector bounds, int boundIndex) {
-        if (keys.isNull(row)) {
+    private int findRangeBound(int keyIndex, int row, FlatVector bounds, int boundIndex) {
+        IndexedRows.Page page = input.rows().getPage(row);
+        if (page.batch().getColumn(keyIndex).isNull(row - page.firstRow())) {
             return getPeerBound(row);
         }
         if (bounds.isNull(boundIndex)) {
@@ -79,7 +82,7 @@ record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
         int high = input.partitions().getEnd(row);
         long step = 1;
         for (long probe = row; probe >= low && probe < high; step *= 2) {
-            if (precedesBound(keys, (int) probe, bounds, boundIndex)) {
+            if (precedesBound(keyIndex, (int) probe, bounds, boundIndex)) {
                 low = (int) probe + 1;
                 probe += step;
             } else {
@@ -89,7 +92,7 @@ record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
         }
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (precedesBound(keys, middle, bounds, boundIndex)) {
+            if (precedesBound(keyIndex, middle, bounds, boundIndex)) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -98,17 +101,21 @@ record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
         return low;
     }
 
-    private boolean precedesBound(FlatVector keys, int row, FlatVector bounds, int boundIndex) {
-        SortKey sortKey = input.node().orderBy().getFirst();
-        if (keys.isNull(row)) {
+    private boolean precedesBound(int keyIndex, int row, FlatVector bounds, int boundIndex) {
+        SortKey sortKey = input.layout().node().orderBy().getFirst();
+        IndexedRows.Page page = input.rows().getPage(row);
+        Vector column = page.batch().getColumn(keyIndex);
+        FlatVector keys = Batches.getValues(column);
+        int index = Batches.getValueIndex(column, row - page.firstRow());
+        if (keys.isNull(index)) {
             return sortKey.isNullsFirst();
         }
         DataType type = Objects.requireNonNull(frame.rangeKey()).type();
         int order = switch (keys) {
-            case LongVector longs -> Long.compare(longs.values()[row], ((LongVector) bounds).values()[boundIndex]);
+            case LongVector longs -> Long.compare(longs.values()[index], ((LongVector) bounds).values()[boundIndex]);
             case DoubleVector doubles ->
-                Values.compareDoubles(doubles.values()[row], ((DoubleVector) bounds).values()[boundIndex]);
-            default -> Values.compareValues(keys.getValue(type, row), bounds.getValue(type, boundIndex));
+                Values.compareDoubles(doubles.values()[index], ((DoubleVector) bounds).values()[boundIndex]);
+            default -> Values.compareValues(keys.getValue(type, index), bounds.getValue(type, boundIndex));
         };
         return order == 0 ? !isStart : (order < 0) != sortKey.isDescending();
     }

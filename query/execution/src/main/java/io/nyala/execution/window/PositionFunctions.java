@@ -19,16 +19,18 @@ record PositionFunctions(WindowCall call, WindowInput input) {
     private static final int DEFAULT_RESULT = -2;
 
     Vector evaluateNtile(int firstRow, int rowCount) {
+        int[] partitionStarts = new int[rowCount];
+        Arrays.setAll(partitionStarts, index -> input.partitions().getStart(firstRow + index));
         LongVector bucketCounts =
-                (LongVector) input.getColumn(call.arguments().getFirst()).toFlat();
+                (LongVector) input.gatherColumn(call.arguments().getFirst(), partitionStarts);
         LongVectorBuilder buckets = new LongVectorBuilder(call.output().type(), rowCount);
         for (int row = firstRow; row < firstRow + rowCount; row++) {
-            int partitionStart = input.partitions().getStart(row);
-            if (bucketCounts.isNull(partitionStart)) {
+            int partitionStart = partitionStarts[row - firstRow];
+            if (bucketCounts.isNull(row - firstRow)) {
                 buckets.appendNull();
                 continue;
             }
-            long bucketCount = bucketCounts.values()[partitionStart];
+            long bucketCount = bucketCounts.values()[row - firstRow];
             if (bucketCount <= 0) {
                 throw new NyalaException(
                         SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
@@ -57,7 +59,7 @@ record PositionFunctions(WindowCall call, WindowInput input) {
                     && sourceRow < input.partitions().getEnd(row);
             sourceRows[index] = offsets.isNull(index) ? NULL_RESULT : isInside ? (int) sourceRow : outsideResult;
         }
-        FlatVector values = gatherValues(sourceRows);
+        FlatVector values = gatherValues(sourceRows, firstRow);
         if (outsideResult == NULL_RESULT) {
             return values;
         }
@@ -93,7 +95,7 @@ record PositionFunctions(WindowCall call, WindowInput input) {
                 position -= part.getLength(index);
             }
         }
-        return gatherValues(sourceRows);
+        return gatherValues(sourceRows, firstRow);
     }
 
     /** Returns the second argument, which defaults to 1. */
@@ -104,15 +106,13 @@ record PositionFunctions(WindowCall call, WindowInput input) {
         return (LongVector) values;
     }
 
-    /** Returns the first argument at sourceRows, and NULL where an entry is negative. */
-    private FlatVector gatherValues(int[] sourceRows) {
+    /** Returns the first argument at sourceRows, and NULL where an entry is negative. Entry 0 is for firstRow. */
+    private FlatVector gatherValues(int[] sourceRows, int firstRow) {
         int[] rows = new int[sourceRows.length];
         for (int index = 0; index < rows.length; index++) {
-            rows[index] = Math.max(0, sourceRows[index]);
+            rows[index] = sourceRows[index] < 0 ? firstRow + index : sourceRows[index];
         }
-        FlatVector values = input.getColumn(call.arguments().getFirst())
-                .gatherRows(rows, rows.length)
-                .toFlat();
+        FlatVector values = input.gatherColumn(call.arguments().getFirst(), rows);
         boolean[] nulls = new boolean[rows.length];
         boolean hasNull = false;
         for (int index = 0; index < rows.length; index++) {

@@ -1,12 +1,7 @@
 package io.nyala.execution.window;
 
-/**
- * A division of rows into runs of adjacent rows.
- *
- * @param ids the run of each row
- * @param starts the first row of each run, followed by the row count
- */
-record Segments(int[] ids, int[] starts) {
+/** A division of rows into runs of adjacent rows, which are numbered from 0. */
+interface Segments {
     /** Starts a run at row 0 and wherever startsRun is set. */
     static Segments of(boolean[] startsRun) {
         int[] ids = new int[startsRun.length];
@@ -19,14 +14,30 @@ record Segments(int[] ids, int[] starts) {
         for (int row = 0; row < ids.length; row++) {
             starts[ids[row] + 1] = row + 1;
         }
-        return new Segments(ids, starts);
+        return new Segments() {
+            @Override
+            public int getId(int row) {
+                return ids[row];
+            }
+
+            @Override
+            public int getFirstRow(int id) {
+                return starts[id];
+            }
+        };
     }
 
-    int getStart(int row) {
-        return starts[ids[row]];
+    /** Returns the run of row. */
+    int getId(int row);
+
+    /** Returns the first row of a run, or the row count for the id after the last. */
+    int getFirstRow(int id);
+
+    default int getStart(int row) {
+        return getFirstRow(getId(row));
     }
 
-    int getEnd(int row) {
-        return starts[ids[row] + 1];
+    default int getEnd(int row) {
+        return getFirstRow(getId(row) + 1);
     }
 }

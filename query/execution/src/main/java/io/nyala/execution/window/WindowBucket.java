@@ -3,6 +3,7 @@ package io.nyala.execution.window;
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
@@ -12,18 +13,18 @@ import io.nyala.execution.sort.RowSorter;
 import io.nyala.execution.sort.SortColumn;
 import io.nyala.execution.sort.SortedRows;
 import io.nyala.plan.SortKey;
-import io.nyala.plan.WindowCall;
 import io.nyala.vector.Batch;
-import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Whole partitions of a Window node's input that are sorted and evaluated together. */
-final class WindowBucket implements AutoCloseable {
+/** Whole partitions of a Window node's input that are sorted and evaluated together in memory. Its context is that of a WorkingSet, which releases it. */
+final class WindowBucket {
     private static final int SEGMENT_BYTES_PER_ROW = 16;
+
+    /** A segment tree has one state per row, typically of two numbers. */
+    private static final int TREE_BYTES_PER_ROW = 18;
 
     final RowStore store;
     private final WindowLayout layout;
@@ -35,6 +36,15 @@ final class WindowBucket implements AutoCloseable {
         this.context = context;
         store = new RowStore(Columns.getTypes(layout.inputColumns()), context);
         reservation = context.createReservation();
+    }
+
+    /** Returns the peak heap bytes of a bucket of rows, or Long.MAX_VALUE if no bucket can hold them. */
+    static long getRequiredBytes(WindowLayout layout, SpillableRows rows) {
+        long sortBytes = SortedRows.getSortBytes(1, layout.getSortKeys())
+                + 9L * layout.inputColumns().size();
+        long evaluationBytes = SEGMENT_BYTES_PER_ROW
+                + (long) TREE_BYTES_PER_ROW * layout.node().calls().size();
+        return RowStore.getRequiredBytes(rows, Math.max(sortBytes, evaluationBytes));
     }
 
     /** Sorts or groups the rows on the calling thread, and returns the source of the output rows. */
@@ -67,16 +77,8 @@ final class WindowBucket implements AutoCloseable {
                         }));
     }
 
-    @Override
-    public void close() {
-        store.close();
-        reservation.close();
-    }
-
     private RowSorter createSorter(Batch batch) {
-        List<SortKey> keys = new ArrayList<>();
-        layout.node().partitionBy().forEach(column -> keys.add(new SortKey(column, false, false)));
-        keys.addAll(layout.node().orderBy());
+        List<SortKey> keys = layout.getSortKeys();
         reservation.setBytes(
                 SortedRows.getSortBytes(batch.rowCount(), keys) + 9L * batch.rowCount() * batch.columns().length);
         return new RowSorter(
@@ -91,19 +93,9 @@ final class WindowBucket implements AutoCloseable {
         store.close();
         reservation.setBytes(
                 Batches.getOwnedBytes(sortedBatch) + (long) SEGMENT_BYTES_PER_ROW * sortedBatch.rowCount());
-        WindowInput input = WindowInput.of(layout.node(), layout.inputColumns(), sortedBatch);
-        List<WindowEvaluator> evaluators = new ArrayList<>();
-        for (WindowCall call : layout.node().calls()) {
-            evaluators.add(WindowEvaluator.create(call, input, context, reservation));
-        }
-        Vector[] passedColumns =
-                Batches.selectColumns(sortedBatch, Columns.getIndexes(layout.inputColumns(), layout.passedColumns()));
-        return new RangeSourceFactory(sortedBatch.rowCount(), false, (firstRow, rowCount) -> {
-            Vector[] results = new Vector[evaluators.size()];
-            Arrays.setAll(results, index -> evaluators.get(index).evaluateRows(firstRow, rowCount));
-            Vector[] passedValues =
-                    Batches.gatherColumns(passedColumns, RowRanges.getRange(firstRow, rowCount), rowCount);
-            return new Batch(Batches.joinColumns(passedValues, results), rowCount);
-        });
+        return new RangeSourceFactory(
+                sortedBatch.rowCount(),
+                false,
+                WindowInput.of(layout, sortedBatch, context).createOutputReader(context));
     }
 }

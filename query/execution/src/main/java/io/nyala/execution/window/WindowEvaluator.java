@@ -1,6 +1,5 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.DoubleVector;
@@ -8,20 +7,18 @@ import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import java.util.function.IntUnaryOperator;
 
-/** One window call bound to a WindowInput. Thread-safe. */
+/** One window call bound to a WindowInput. Thread-safe if the input is. */
 @FunctionalInterface
 interface WindowEvaluator {
     Vector evaluateRows(int firstRow, int rowCount);
 
-    /** @param reservation charged for the structures that the evaluator builds */
-    static WindowEvaluator create(
-            WindowCall call, WindowInput input, NodeContext context, MemoryReservation reservation) {
+    static WindowEvaluator create(WindowCall call, WindowInput input, NodeContext context) {
         Segments partitions = input.partitions();
         Segments peers = input.peers();
         return switch (call.name()) {
             case "row_number" -> ofIntegers(row -> row - partitions.getStart(row) + 1);
             case "rank" -> ofIntegers(row -> peers.getStart(row) - partitions.getStart(row) + 1);
-            case "dense_rank" -> ofIntegers(row -> peers.ids()[row] - peers.ids()[partitions.getStart(row)] + 1);
+            case "dense_rank" -> ofIntegers(row -> peers.getId(row) - peers.getId(partitions.getStart(row)) + 1);
             case "percent_rank" ->
                 ofFractions(
                         row -> peers.getStart(row) - partitions.getStart(row),
@@ -33,7 +30,7 @@ interface WindowEvaluator {
             case "ntile" -> new PositionFunctions(call, input)::evaluateNtile;
             case "lag", "lead" -> new PositionFunctions(call, input)::evaluateShift;
             case "first_value", "last_value", "nth_value" -> new PositionFunctions(call, input)::evaluateFrameValue;
-            default -> new FrameAggregator(call, input, context, reservation);
+            default -> new FrameAggregator(call, input, context);
         };
     }
 

@@ -1,8 +1,8 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.buffer.RowPartitioner;
+import io.nyala.execution.buffer.PartitionedRows;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.RangeSourceFactory;
@@ -10,61 +10,71 @@ import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
-import io.nyala.execution.pipeline.SupplierSource;
-import io.nyala.vector.Batch;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.execution.pipeline.WorkingSet;
+import io.nyala.execution.sort.ExternalSorter;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the input of a Window node. A small input, or one without partition keys, forms one bucket, which all threads
  * sort and evaluate. A larger one is divided into buckets by the hash of the partition keys, and each instance of the
- * next pipeline sorts and evaluates one bucket at a time.
+ * next pipeline sorts and evaluates one bucket at a time. A bucket that does not fit in memory is divided again, or, if
+ * one partition makes it that large, sorted externally for a PagedWindow.
  */
 public final class WindowExecution implements SinkFactory {
-    private static final int BUCKET_COUNT = 64;
-
     private final WindowLayout layout;
     private final NodeContext context;
-    private final WindowBucket firstBucket;
-    private final Queue<WindowBucket> unclaimedBuckets = new ConcurrentLinkedQueue<>();
-    private List<WindowBucket> hashBuckets = List.of();
+    private final SpillableRows firstRows;
+    private final WorkingSet singleBucketMemory;
+
+    /** Takes the rows of a window without partition keys once they exceed the memory. */
+    private final ExternalSorter sorter;
+
+    private @Nullable PartitionedRows hashBuckets;
     private @Nullable SourceFactory singleBucketOutput;
 
     public WindowExecution(WindowLayout layout, NodeContext context) {
         this.layout = layout;
         this.context = context;
-        firstBucket = new WindowBucket(layout, context);
+        firstRows = new SpillableRows(Columns.getTypes(layout.inputColumns()), context);
+        singleBucketMemory = new WorkingSet(context);
+        sorter = createSorter();
     }
 
     @Override
     public Sink createSink() {
-        return new InstanceSink();
+        if (hasPartitionKeys()) {
+            return Sink.switchSink(
+                    firstRows.createSink(),
+                    () -> firstRows.isSpilled() || firstRows.getRowCount() >= RangeSourceFactory.ROWS_PER_INSTANCE,
+                    () -> getOrCreateBuckets().createSink());
+        }
+        return Sink.switchSink(
+                firstRows.createSink(),
+                () -> !layout.node().orderBy().isEmpty()
+                        && (firstRows.isSpilled()
+                                || WindowBucket.getRequiredBytes(layout, firstRows) > WorkingSet.getMaxBytes(context)),
+                sorter::createSink);
     }
 
     @Override
     public synchronized CompletableFuture<?> finishInput() {
-        if (hashBuckets.isEmpty()) {
-            return firstBucket.sortInParallel().thenAccept(output -> singleBucketOutput = output);
+        if (hashBuckets == null
+                && !sorter.hasRuns()
+                && singleBucketMemory.tryReserve(
+                        WindowBucket.getRequiredBytes(layout, firstRows), WorkingSet.getMaxBytes(context))) {
+            WindowBucket bucket = new WindowBucket(layout, singleBucketMemory.getContext());
+            return context.runSource(bucket.store.addRows(firstRows.openDrain()))
+                    .thenCompose(_ -> bucket.sortInParallel())
+                    .thenAccept(output -> singleBucketOutput = output);
         }
-        try (RowPartitioner partitioner = createPartitioner()) {
-            firstBucket.store.getBatches().forEach(partitioner::addBatch);
-            partitioner.flushPartitions();
+        if (hasPartitionKeys()) {
+            return context.runSource(getOrCreateBuckets().addRows(firstRows.openDrain()));
         }
-        firstBucket.close();
-        hashBuckets.stream()
-                .sorted(Comparator.comparingInt(bucket -> -bucket.store.getRowCount()))
-                .forEach(unclaimedBuckets::add);
         return Pipeline.READY;
-    }
-
-    @Override
-    public void close() {
-        firstBucket.close();
     }
 
     /** Returns the source of the output rows, for use after finishInput. */
@@ -72,83 +82,86 @@ public final class WindowExecution implements SinkFactory {
         if (singleBucketOutput != null) {
             return singleBucketOutput;
         }
-        return new SourceFactory() {
-            @Override
-            public int getUsefulInstanceCount() {
-                return unclaimedBuckets.size();
-            }
-
-            @Override
-            public Source createSource() {
-                return new SupplierSource(new BucketReader());
-            }
-        };
+        if (!hasPartitionKeys()) {
+            return Sources.shareItems(List.of(firstRows), rows -> evaluatePaged(rows, sorter));
+        }
+        List<SpillableRows> buckets = getOrCreateBuckets().getPartitions();
+        long rowCount = buckets.stream().mapToLong(SpillableRows::getRowCount).sum();
+        return Sources.shareItems(
+                buckets.stream()
+                        .sorted(Comparator.comparingLong(bucket -> -bucket.getRowCount()))
+                        .toList(),
+                bucket -> evaluateBucket(bucket, rowCount, 1));
     }
 
-    private synchronized RowPartitioner createPartitioner() {
-        if (hashBuckets.isEmpty()) {
-            hashBuckets = Stream.generate(() -> new WindowBucket(layout, context))
-                    .limit(BUCKET_COUNT)
-                    .toList();
+    /** Drops the rows. Called when the output has been read, and at the end of the fragment. */
+    @Override
+    public void close() {
+        PartitionedRows buckets;
+        synchronized (this) {
+            buckets = hashBuckets;
+            singleBucketOutput = null;
         }
-        List<WindowBucket> buckets = hashBuckets;
-        return new RowPartitioner(
-                Columns.getTypes(layout.inputColumns()),
-                Columns.getIndexes(layout.inputColumns(), layout.node().partitionBy()),
-                BUCKET_COUNT,
-                RowPartitioner.Scope.LOCAL,
-                context.createReservation(),
-                (bucket, batch) -> buckets.get(bucket).store.addBatch(batch));
+        if (buckets != null) {
+            buckets.close();
+        }
+        firstRows.close();
+        sorter.close();
+        singleBucketMemory.close();
     }
 
-    private final class InstanceSink implements Sink {
-        private @Nullable RowPartitioner partitioner;
-
-        @Override
-        public void pushBatch(Batch batch) {
-            if (layout.node().partitionBy().isEmpty()
-                    || firstBucket.store.getRowCount() < RangeSourceFactory.ROWS_PER_INSTANCE) {
-                firstBucket.store.addBatch(batch);
-                return;
-            }
-            if (partitioner == null) {
-                partitioner = createPartitioner();
-            }
-            partitioner.addBatch(batch);
-        }
-
-        @Override
-        public boolean finishInput() {
-            if (partitioner != null) {
-                partitioner.flushPartitions();
-            }
-            return true;
-        }
-
-        @Override
-        public void close() {
-            if (partitioner != null) {
-                partitioner.close();
-            }
-        }
+    private boolean hasPartitionKeys() {
+        return !layout.node().partitionBy().isEmpty();
     }
 
-    private final class BucketReader implements SupplierSource.BatchSupplier {
-        private @Nullable WindowBucket bucket;
-        private @Nullable Source output;
+    private ExternalSorter createSorter() {
+        return new ExternalSorter(layout.inputColumns(), layout.getSortKeys(), Long.MAX_VALUE, context);
+    }
 
-        @Override
-        public @Nullable Batch getNextBatch() {
-            Batch batch = output == null ? null : output.pollBatch();
-            if (batch != null) {
-                return batch;
-            }
-            if (bucket != null) {
-                bucket.close();
-            }
-            bucket = unclaimedBuckets.poll();
-            output = bucket == null ? null : bucket.evaluateRows();
-            return bucket == null ? null : Batches.EMPTY;
+    private synchronized PartitionedRows getOrCreateBuckets() {
+        if (hashBuckets == null) {
+            hashBuckets = createBuckets(PartitionedRows.MAX_PARTITION_COUNT, 0);
         }
+        return hashBuckets;
+    }
+
+    private PartitionedRows createBuckets(int bucketCount, int level) {
+        return new PartitionedRows(firstRows.getTypes(), layout.getPartitionIndexes(), bucketCount, level, context);
+    }
+
+    /** @param parentRowCount the number of rows before the last division */
+    private Source evaluateBucket(SpillableRows rows, long parentRowCount, int level) {
+        long rowCount = rows.getRowCount();
+        if (rowCount == 0) {
+            return Sources.EMPTY;
+        }
+        long requiredBytes = WindowBucket.getRequiredBytes(layout, rows);
+        boolean canSplit = PartitionedRows.canSplit(rows, parentRowCount, level);
+        WorkingSet workingSet = new WorkingSet(context);
+        if (workingSet.tryReserve(
+                requiredBytes, canSplit ? WorkingSet.getMaxSharedBytes(context) : WorkingSet.getMaxBytes(context))) {
+            WindowBucket bucket = new WindowBucket(layout, workingSet.getContext());
+            return Sources.runOnClose(
+                    Sources.continueWith(bucket.store.addRows(rows.openDrain()), bucket::evaluateRows),
+                    workingSet::close);
+        }
+        if (!canSplit) {
+            return evaluatePaged(rows, createSorter());
+        }
+        context.addToCounter("repartitioned inputs", 1);
+        PartitionedRows parts = createBuckets(PartitionedRows.choosePartitionCount(requiredBytes), level);
+        return Sources.continueWith(
+                parts.addRows(rows.openDrain()),
+                () -> Sources.concatenateSources(
+                        parts.getPartitions(), part -> evaluateBucket(part, rowCount, level + 1)));
+    }
+
+    /** Returns the output for rows and the runs of rowSorter. All threads sort, since the other buckets are smaller. */
+    private Source evaluatePaged(SpillableRows rows, ExternalSorter rowSorter) {
+        Source sortedRows = layout.getSortKeys().isEmpty()
+                ? rows.openDrain()
+                : Sources.continueAfter(
+                        context.runSources(rows.createDrainFactory(), rowSorter::addRows), _ -> rowSorter.openMerge());
+        return PagedWindow.evaluateRows(sortedRows, layout, context);
     }
 }

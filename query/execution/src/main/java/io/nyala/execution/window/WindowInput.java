@@ -2,48 +2,68 @@ package io.nyala.execution.window;
 
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.hash.KeyEquality;
+import io.nyala.execution.buffer.IndexedRows;
+import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.RangeSourceFactory;
+import io.nyala.execution.pipeline.SupplierSource;
+import io.nyala.execution.sort.KeyChangeDetector;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 
 /** Whole partitions of a Window node's input, in the order of the partition keys and then the sort keys. */
-record WindowInput(PlanNode.Window node, List<Column> layout, Batch batch, Segments partitions, Segments peers) {
-    static WindowInput of(PlanNode.Window node, List<Column> layout, Batch sortedBatch) {
-        boolean[] differsFromPrevious = new boolean[sortedBatch.rowCount()];
-        markChanges(
-                Batches.selectColumns(sortedBatch, Columns.getIndexes(layout, node.partitionBy())),
-                differsFromPrevious);
-        Segments partitions = Segments.of(differsFromPrevious);
-        List<Column> orderColumns = node.orderBy().stream().map(SortKey::column).toList();
-        markChanges(Batches.selectColumns(sortedBatch, Columns.getIndexes(layout, orderColumns)), differsFromPrevious);
-        Segments peers = orderColumns.isEmpty() ? partitions : Segments.of(differsFromPrevious);
-        return new WindowInput(node, layout, sortedBatch, partitions, peers);
+record WindowInput(WindowLayout layout, IndexedRows rows, Segments partitions, Segments peers, RowStorage storage) {
+    /** Keeps rows that an evaluator derives from the input, in the same way as the input: in memory or in pages. */
+    @FunctionalInterface
+    interface RowStorage {
+        IndexedRows storeRows(List<DataType> types, SupplierSource.BatchSupplier batches);
     }
 
-    Vector getColumn(Column column) {
-        return batch.getColumn(Columns.getIndex(layout, column));
+    /** Returns an input in memory, which is thread-safe. Derived rows are charged to context. */
+    static WindowInput of(WindowLayout layout, Batch sortedBatch, NodeContext context) {
+        boolean[] differsFromPrevious = new boolean[sortedBatch.rowCount()];
+        new KeyChangeDetector(layout.getPartitionIndexes()).markChanges(sortedBatch, differsFromPrevious);
+        Segments partitions = Segments.of(differsFromPrevious);
+        new KeyChangeDetector(layout.getOrderIndexes()).markChanges(sortedBatch, differsFromPrevious);
+        Segments peers = layout.node().orderBy().isEmpty() ? partitions : Segments.of(differsFromPrevious);
+        return new WindowInput(layout, IndexedRows.ofBatch(sortedBatch), partitions, peers, (types, batches) -> {
+            RowStore store = new RowStore(types, context);
+            batches.forEachBatch(store::addBatch);
+            return IndexedRows.ofBatch(store.concatenateBatches());
+        });
+    }
+
+    int getColumnIndex(Column column) {
+        return Columns.getIndex(layout.inputColumns(), column);
+    }
+
+    /** Returns the values of column at selectedRows. */
+    FlatVector gatherColumn(Column column, int[] selectedRows) {
+        return rows.gatherColumns(new int[] {getColumnIndex(column)}, selectedRows, selectedRows.length)[0].toFlat();
     }
 
     /** Returns the rowCount values of column from firstRow. */
     FlatVector sliceColumn(Column column, int firstRow, int rowCount) {
-        return getColumn(column)
-                .gatherRows(RowRanges.getRange(firstRow, rowCount), rowCount)
-                .toFlat();
+        return gatherColumn(column, RowRanges.getRange(firstRow, rowCount));
     }
 
-    private static void markChanges(Vector[] keys, boolean[] differsFromPrevious) {
-        int rowCount = differsFromPrevious.length;
-        if (keys.length > 0 && rowCount > 0) {
-            int[] previousRows = RowRanges.getRange(-1, rowCount);
-            previousRows[0] = 0;
-            KeyEquality.markDifferences(
-                    keys, RowRanges.getSequence(rowCount), keys, previousRows, rowCount, differsFromPrevious);
-        }
+    /** Returns a reader of the node's output rows, which is thread-safe if this input is. */
+    RangeSourceFactory.RangeReader createOutputReader(NodeContext context) {
+        List<WindowEvaluator> evaluators = layout.node().calls().stream()
+                .map(call -> WindowEvaluator.create(call, this, context))
+                .toList();
+        int[] passedIndexes = Columns.getIndexes(layout.inputColumns(), layout.passedColumns());
+        return (firstRow, rowCount) -> {
+            Vector[] results = new Vector[evaluators.size()];
+            Arrays.setAll(results, index -> evaluators.get(index).evaluateRows(firstRow, rowCount));
+            Vector[] passedValues = rows.gatherColumns(passedIndexes, RowRanges.getRange(firstRow, rowCount), rowCount);
+            return new Batch(Batches.joinColumns(passedValues, results), rowCount);
+        };
     }
 }

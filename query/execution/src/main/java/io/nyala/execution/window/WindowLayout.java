@@ -1,7 +1,9 @@
 package io.nyala.execution.window;
 
+import io.nyala.execution.buffer.Columns;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.SortKey;
 import io.nyala.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,5 +36,22 @@ public record WindowLayout(PlanNode.Window node, List<Column> inputColumns, List
         List<Column> columns = new ArrayList<>(passedColumns);
         node.calls().forEach(call -> columns.add(call.output()));
         return columns;
+    }
+
+    int[] getPartitionIndexes() {
+        return Columns.getIndexes(inputColumns, node.partitionBy());
+    }
+
+    int[] getOrderIndexes() {
+        return Columns.getIndexes(
+                inputColumns, node.orderBy().stream().map(SortKey::column).toList());
+    }
+
+    /** Returns the partition keys, followed by the keys of ORDER BY. */
+    List<SortKey> getSortKeys() {
+        List<SortKey> keys = new ArrayList<>();
+        node.partitionBy().forEach(column -> keys.add(new SortKey(column, false, false)));
+        keys.addAll(node.orderBy());
+        return keys;
     }
 }

@@ -5,6 +5,7 @@ import static io.nyala.execution.TestRows.createRow;
 import static io.nyala.execution.TestRows.createRows;
 import static io.nyala.execution.TestRows.joinRows;
 
+import io.nyala.execution.SpillMode;
 import io.nyala.execution.TestEngine;
 import io.nyala.execution.TestRows;
 import io.nyala.execution.buffer.Columns;
@@ -18,6 +19,7 @@ import io.nyala.plan.PlanNode.AggregateStep;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Values;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,14 +34,23 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares aggregation with a TreeMap of boxed rows. Input rows hold the keys, an integer and a boolean. */
 @Timeout(120)
+@ParameterizedClass
+@EnumSource(SpillMode.class)
 class AggregationTest {
-    private final TestEngine engine = new TestEngine();
+    private final TestEngine engine;
+
+    AggregationTest(SpillMode mode, @TempDir Path spillDirectory) {
+        engine = mode.createEngine(spillDirectory);
+    }
 
     @AfterEach
     void closeEngine() {

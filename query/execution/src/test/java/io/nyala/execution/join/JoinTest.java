@@ -6,9 +6,11 @@ import static io.nyala.execution.TestRows.createRows;
 import static io.nyala.execution.TestRows.joinRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.nyala.execution.CollectingSink;
 import io.nyala.execution.QueryHandle;
+import io.nyala.execution.SpillMode;
 import io.nyala.execution.TestEngine;
 import io.nyala.execution.TestRows;
 import io.nyala.function.expression.ComparisonOperator;
@@ -22,6 +24,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Values;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,17 +38,27 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares joins with a nested loop over boxed rows. */
 @Timeout(120)
+@ParameterizedClass
+@EnumSource(SpillMode.class)
 class JoinTest {
-    private final TestEngine engine = new TestEngine();
+    private final SpillMode mode;
+    private final TestEngine engine;
 
     /** Rows hold one column per entry of nullMatchings, and then the operand of the condition left < right. */
     private record Scenario(JoinKind kind, List<NullMatching> nullMatchings, boolean hasCondition) {}
+
+    JoinTest(SpillMode mode, @TempDir Path spillDirectory) {
+        this.mode = mode;
+        engine = mode.createEngine(spillDirectory);
+    }
 
     @AfterEach
     void closeEngine() {
@@ -129,6 +142,7 @@ class JoinTest {
 
     @Test
     void runtimeFilterReducesScannedRows() {
+        assumeTrue(mode == SpillMode.IN_MEMORY, "a partitioned build side offers no filter");
         List<DataType> types = List.of(TestRows.DENSE, TestRows.DENSE);
         List<List<Object>> rows = LongStream.range(0, 1000)
                 .mapToObj(index -> createRow(index, index))

@@ -3,12 +3,14 @@ package io.nyala.execution.sort;
 import static io.nyala.execution.TestRows.assertSameSequence;
 import static io.nyala.execution.TestRows.createRows;
 
+import io.nyala.execution.SpillMode;
 import io.nyala.execution.TestEngine;
 import io.nyala.execution.TestRows;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Values;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -16,13 +18,22 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares Sort and TopN with a comparator over boxed rows. Every column is a key, so the order is total. */
 @Timeout(120)
+@ParameterizedClass
+@EnumSource(SpillMode.class)
 class SortTest {
-    private final TestEngine engine = new TestEngine();
+    private final TestEngine engine;
+
+    SortTest(SpillMode mode, @TempDir Path spillDirectory) {
+        engine = mode.createEngine(spillDirectory);
+    }
 
     @AfterEach
     void closeEngine() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
+import io.nyala.execution.SpillMode;
 import io.nyala.execution.TestEngine;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.ComparisonOperator;
@@ -20,6 +21,7 @@ import io.nyala.plan.WindowCall.Bound;
 import io.nyala.plan.WindowCall.Frame;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Values;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,11 +36,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares window functions with a definition that tests every row of the partition for frame membership. */
 @Timeout(120)
+@ParameterizedClass
+@EnumSource(SpillMode.class)
 class WindowTest {
     private static final int PARTITION = 0;
     private static final int KEY = 1;
@@ -48,7 +54,7 @@ class WindowTest {
     private static final int START = 5;
     private static final int END = 6;
 
-    private final TestEngine engine = new TestEngine();
+    private final TestEngine engine;
 
     /** Offsets are negative for PRECEDING. */
     private record Scenario(
@@ -59,6 +65,10 @@ class WindowTest {
             int endOffset,
             Exclusion exclusion,
             boolean isDescending) {}
+
+    WindowTest(SpillMode mode, @TempDir Path spillDirectory) {
+        engine = mode.createEngine(spillDirectory);
+    }
 
     @AfterEach
     void closeEngine() {

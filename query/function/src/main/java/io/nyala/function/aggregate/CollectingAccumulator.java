@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +36,35 @@ public final class CollectingAccumulator implements Accumulator {
         Object computeResult(FlatVector[] columns, List<Object> parameters, EvaluationContext context);
     }
 
-    /** @param skipsNulls whether a row is ignored if its first argument is NULL */
+    /** Computes the same result as a Finisher from the sorted values of a group that is too large for memory. */
+    @FunctionalInterface
+    public interface RankFinisher {
+        /** ascendingValues returns the boxed value at each rank from 0 to valueCount - 1, and none is NULL. */
+        @Nullable
+        Object computeResult(int valueCount, IntFunction<Object> ascendingValues, List<Object> parameters);
+    }
+
+    /**
+     * @param skipsNulls whether a row is ignored if its first argument is NULL
+     * @param rankFinisher null if the result depends on the order of the rows
+     */
     public record Definition(
             List<DataType> argumentTypes,
             int collectedCount,
             boolean skipsNulls,
             DataType resultType,
-            Finisher finisher)
+            Finisher finisher,
+            @Nullable RankFinisher rankFinisher)
             implements AggregateFunction {
+        public Definition(
+                List<DataType> argumentTypes,
+                int collectedCount,
+                boolean skipsNulls,
+                DataType resultType,
+                Finisher finisher) {
+            this(argumentTypes, collectedCount, skipsNulls, resultType, finisher, null);
+        }
+
         @Override
         public DataType getResultType() {
             return resultType;
@@ -118,6 +140,12 @@ public final class CollectingAccumulator implements Accumulator {
         });
     }
 
+    /** Returns the collected rows of the state at row, which is not NULL. */
+    public static Batch decodeState(BytesVector encodedRows, int row) {
+        return BatchCodec.decodeBatch(ByteBuffer.wrap(
+                encodedRows.data(), encodedRows.starts()[row], encodedRows.lengths()[row]));
+    }
+
     /** Charges each state as it is decoded, because its rows may be thousands of times larger than its encoding. */
     private void decodeStates(int @Nullable [] groupIds, BytesVector encodedRows, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
@@ -125,8 +153,7 @@ public final class CollectingAccumulator implements Accumulator {
                 continue;
             }
             int firstRow = columns.getFirst().size();
-            Batch batch = BatchCodec.decodeBatch(ByteBuffer.wrap(
-                    encodedRows.data(), encodedRows.starts()[row], encodedRows.lengths()[row]));
+            Batch batch = decodeState(encodedRows, row);
             EvaluationBudget.addResultBytes(3 * batch.getRetainedBytes());
             for (int index = 0; index < columns.size(); index++) {
                 columns.get(index).appendVector(batch.getColumn(index));

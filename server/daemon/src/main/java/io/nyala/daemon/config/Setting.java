@@ -182,6 +182,27 @@ public record Setting<T>(
             null,
             EnumSet.of(WORKER),
             "The memory that all fragments on this worker may hold together. Default: half of the Java heap.");
+    public static final Setting<Path> SPILL_DIRECTORY = define(
+            "spill-directory",
+            "DIRECTORY",
+            Path::of,
+            null,
+            EnumSet.of(WORKER),
+            "Where queries write the operator state that does not fit query-memory. Default: spill in data-directory.");
+    public static final Setting<Long> SPILL_LIMIT = define(
+            "spill-limit",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "The disk space that all queries on this worker may spill to together. 0 turns spilling off. Default: half of the space that is free at startup.");
+    public static final Setting<Long> SPILL_THRESHOLD = define(
+            "spill-threshold",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "For tests: operators spill above this size even if memory is free. Default: none.");
     public static final Setting<Long> FILE_CACHE_SIZE = define(
             "file-cache-size",
             "SIZE",

@@ -1,0 +1,78 @@
+package io.nyala.execution.buffer;
+
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Sink;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.vector.DataType;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** SpillableRows for each hash partition of some keys. Thread-safe. */
+public final class PartitionedRows implements AutoCloseable {
+    public static final int MAX_PARTITION_COUNT = 64;
+
+    /** Keys that this many levels of partitioning have not separated are equal, or have equal hashes. */
+    public static final int MAX_LEVEL = 8;
+
+    private static final int MIN_PARTITION_COUNT = 4;
+
+    /** A partition that needs this much is granted its memory under almost any load, and mostly fits the cache. */
+    private static final long TARGET_WORKING_SET_BYTES = 2 << 20;
+
+    private final List<DataType> types;
+    private final int[] keyIndexes;
+    private final int level;
+    private final NodeContext context;
+    private final List<SpillableRows> partitions;
+
+    /** @param level the number of earlier partitionings of these rows on this worker, each with another hash function */
+    public PartitionedRows(List<DataType> types, int[] keyIndexes, int partitionCount, int level, NodeContext context) {
+        this.types = types;
+        this.keyIndexes = keyIndexes;
+        this.level = level;
+        this.context = context;
+        partitions = Stream.generate(() -> new SpillableRows(types, context))
+                .limit(keyIndexes.length == 0 ? 1 : partitionCount)
+                .toList();
+    }
+
+    /** Returns the number of parts into which to split a partition whose working set would take requiredBytes. */
+    public static int choosePartitionCount(long requiredBytes) {
+        return Math.clamp(requiredBytes / TARGET_WORKING_SET_BYTES, MIN_PARTITION_COUNT, MAX_PARTITION_COUNT);
+    }
+
+    /**
+     * Whether to partition rows again. If the last partitioning left more than half of parentRowCount in them, they mostly
+     * have one key, which no hash function divides.
+     */
+    public static boolean canSplit(SpillableRows rows, long parentRowCount, int level) {
+        return level < MAX_LEVEL && rows.getRowCount() <= parentRowCount / 2;
+    }
+
+    public List<SpillableRows> getPartitions() {
+        return partitions;
+    }
+
+    /** Returns a sink for one thread. Its last rows arrive in its finishInput. */
+    public Sink createSink() {
+        RowPartitioner partitioner = new RowPartitioner(
+                types,
+                keyIndexes,
+                partitions.size(),
+                level,
+                context,
+                (index, batch) -> partitions.get(index).addBatch(batch));
+        return Sink.createSink(partitioner::addBatch, partitioner::flushPartitions, partitioner::close);
+    }
+
+    /** Returns a source without rows, whose steps move the rows of input to the partitions. */
+    public Source addRows(Source input) {
+        return Sources.drainToSink(input, createSink());
+    }
+
+    @Override
+    public void close() {
+        partitions.forEach(SpillableRows::close);
+    }
+}

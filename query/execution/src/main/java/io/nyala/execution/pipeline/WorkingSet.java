@@ -1,0 +1,66 @@
+package io.nyala.execution.pipeline;
+
+import io.nyala.execution.memory.MemoryReservation;
+
+/**
+ * Memory that is granted in advance for one step over spilled rows, such as the hash table of one partition. A request
+ * never waits for another query: the step adapts to the grant, which is at least MIN_BYTES.
+ */
+public final class WorkingSet implements AutoCloseable {
+    private static final long MIN_BYTES = 2 << 20;
+
+    /** Further instances take what remains, and partition their rows again if that is too little. */
+    private static final int MAX_SHARING_COUNT = 4;
+
+    private final MemoryReservation reservation;
+    private final NodeContext context;
+    private final long minBytes;
+
+    public WorkingSet(NodeContext owner) {
+        reservation = owner.memory().createReservation(owner.operatorName());
+        context = owner.withParent(reservation);
+        minBytes = Math.min(MIN_BYTES, owner.spillSpace().getThresholdBytes());
+    }
+
+    /** Returns the most that a step should request if it is the only one of its operator. */
+    public static long getMaxBytes(NodeContext context) {
+        return Math.min(
+                context.memory().getGrantLimitBytes(), context.spillSpace().getThresholdBytes());
+    }
+
+    /** Returns the most that a step should request if other instances of its operator run beside it. */
+    public static long getMaxSharedBytes(NodeContext context) {
+        return Math.min(
+                getMaxBytes(context),
+                context.memory().getGrantLimitBytes() / 4 * 3 / Math.min(context.getThreadCount(), MAX_SHARING_COUNT));
+    }
+
+    /** Returns the context whose reservations are part of this working set. */
+    public NodeContext getContext() {
+        return context;
+    }
+
+    public long getUsedBytes() {
+        return reservation.getBytes();
+    }
+
+    /** Returns whether byteCount has been granted. A request above maxBytes is refused. */
+    public boolean tryReserve(long byteCount, long maxBytes) {
+        return byteCount <= minBytes || (byteCount <= maxBytes && reservation.tryReserve(byteCount));
+    }
+
+    /** Returns the granted bytes. */
+    public long reserveUpTo(long maxBytes) {
+        return maxBytes <= minBytes ? minBytes : Math.max(minBytes, reservation.reserveUpTo(maxBytes));
+    }
+
+    /** Returns the part of the grant that is not in use. */
+    public void releaseUnusedBytes() {
+        reservation.releaseUnusedBytes();
+    }
+
+    @Override
+    public void close() {
+        reservation.close();
+    }
+}

@@ -1,0 +1,157 @@
+package io.nyala.execution.sort;
+
+import io.nyala.execution.buffer.BatchSplitter;
+import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.buffer.SpillableRows;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Sink;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.execution.pipeline.WorkingSet;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.RowRanges;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+
+/** Sorts any number of rows in bounded memory. Threads write sorted runs, which can spill, and these are merged. */
+public final class ExternalSorter implements AutoCloseable {
+    /** A run is sorted in one step that does not yield, and a larger one would not be sorted faster. */
+    private static final long MAX_RUN_WORKING_BYTES = 64 << 20;
+
+    private static final int BATCHES_PER_CHUNK = 4;
+
+    private final List<Column> columns;
+    private final List<DataType> types;
+    private final List<SortKey> keys;
+    private final long rowLimit;
+    private final NodeContext context;
+    private final Queue<SpillableRows> runs = new ConcurrentLinkedQueue<>();
+
+    /** @param rowLimit the number of leading rows that are needed; the merge may return more */
+    public ExternalSorter(List<Column> columns, List<SortKey> keys, long rowLimit, NodeContext context) {
+        this.columns = columns;
+        this.types = Columns.getTypes(columns);
+        this.keys = keys;
+        this.rowLimit = rowLimit;
+        this.context = context;
+    }
+
+    /** Returns the rows of input, which holds columns, in the order of keys. */
+    public static Source sortRows(Source input, List<Column> columns, List<SortKey> keys, NodeContext context) {
+        ExternalSorter sorter = new ExternalSorter(columns, keys, Long.MAX_VALUE, context);
+        return Sources.runOnClose(Sources.continueWith(sorter.addRows(input), sorter::openMerge), sorter::close);
+    }
+
+    public boolean hasRuns() {
+        return !runs.isEmpty();
+    }
+
+    /** Returns a sink for one thread, which writes runs. */
+    public Sink createSink() {
+        RunWriter writer = new RunWriter();
+        return Sink.createSink(writer::addBatch, writer::writeRun, writer::dropRows);
+    }
+
+    /** Returns a source without rows, whose steps write the rows of input to runs. */
+    public Source addRows(Source input) {
+        return Sources.drainToSink(input, createSink());
+    }
+
+    /** Returns the sorted rows, after the last run has been written. Runs beyond the fan-in are merged first. */
+    public Source openMerge() {
+        long batchBytes =
+                runs.stream().mapToLong(SpillableRows::getMaxBatchBytes).max().orElse(0);
+        long runBytes = SortedMerge.getInputBytes(batchBytes, context) + 2 * SpillableRows.getChunkBytes(context);
+        WorkingSet workingSet = new WorkingSet(context);
+        long grantedBytes =
+                workingSet.reserveUpTo(Math.min(runs.size() * runBytes, WorkingSet.getMaxBytes(context) / 4 * 3));
+        int fanIn = Math.clamp(grantedBytes / runBytes, 2, Integer.MAX_VALUE);
+        Source passes = Sources.concatenateSources(() -> {
+            if (runs.size() <= fanIn) {
+                return null;
+            }
+            Source merge = mergeRuns(Math.min(fanIn, runs.size() - fanIn + 1));
+            SpillableRows run = createRun();
+            return Sources.consumeBatches(merge, batch -> {
+                int[] rows = RowRanges.getSequence(batch.rowCount());
+                appendRows(batch, rows, batch.rowCount(), run);
+            });
+        });
+        return Sources.runOnClose(Sources.continueWith(passes, () -> mergeRuns(runs.size())), workingSet::close);
+    }
+
+    @Override
+    public void close() {
+        runs.forEach(SpillableRows::close);
+    }
+
+    private Source mergeRuns(int runCount) {
+        List<Source> sources =
+                Stream.generate(() -> runs.remove().openDrain()).limit(runCount).toList();
+        return runCount == 1 ? sources.getFirst() : new SortedMerge(sources, columns, keys, context);
+    }
+
+    /** Once a run has spilled, new ones go straight to disk, so that the garbage collector never promotes their rows. */
+    private SpillableRows createRun() {
+        SpillableRows run = new SpillableRows(types, context);
+        if (runs.stream().anyMatch(SpillableRows::isSpilled)) {
+            run.startSpilling();
+        }
+        runs.add(run);
+        return run;
+    }
+
+    /** Adds rows[0..rowCount) of batch to run in small batches, because the merge holds some of each run. */
+    private void appendRows(Batch batch, int[] rows, int rowCount, SpillableRows run) {
+        long rowBytes = 1 + Batches.getFlatBytes(batch) / Math.max(1, batch.rowCount());
+        int batchRowCount = Math.clamp(
+                SpillableRows.getChunkBytes(context) / BATCHES_PER_CHUNK / rowBytes, 1, Batch.TARGET_ROW_COUNT);
+        for (int first = 0; first < rowCount; first += batchRowCount) {
+            int[] batchRows = Arrays.copyOfRange(rows, first, Math.min(rowCount, first + batchRowCount));
+            BatchSplitter.splitBatch(batch.gatherRows(batchRows, batchRows.length))
+                    .forEach(run::addBatch);
+        }
+    }
+
+    private final class RunWriter {
+        private final WorkingSet workingSet = new WorkingSet(context);
+        private final RowStore store = new RowStore(types, workingSet.getContext());
+        private long grantedBytes;
+
+        void addBatch(Batch batch) {
+            if (store.getRowCount() == 0) {
+                grantedBytes = workingSet.reserveUpTo(Math.min(
+                        MAX_RUN_WORKING_BYTES,
+                        WorkingSet.getMaxBytes(context) / Math.max(2, context.getThreadCount())));
+            }
+            store.addBatch(batch);
+            if (store.getRequiredBytes(SortedRows.getSortBytes(1, keys)) >= grantedBytes) {
+                writeRun();
+            }
+        }
+
+        void writeRun() {
+            if (store.getRowCount() > 0) {
+                Batch batch = store.concatenateBatches();
+                int rowCount = (int) Math.min(rowLimit, batch.rowCount());
+                int[] rows = new RowSorter(SortColumn.createColumns(batch, columns, keys), batch.rowCount(), rowCount)
+                        .sortRows(context);
+                appendRows(batch, rows, rowCount, createRun());
+            }
+            dropRows();
+        }
+
+        void dropRows() {
+            store.close();
+            workingSet.releaseUnusedBytes();
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package io.nyala.execution.spill;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.vector.Batch;
+import io.nyala.vector.BatchCodec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The spill files of one query on one worker. Blocks are appended to the newest file, and a file is deleted once all its
+ * blocks have been released. Thread-safe. writeBlock and readBlock wait for the disk: call them in a submitted job.
+ */
+public final class SpillSpace implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpillSpace.class);
+    private static final long MIN_FILE_BYTES = 16 << 20;
+
+    /** A new file takes this fraction of the query's files, which bounds both unreleased space and open files. */
+    private static final int FILE_SIZE_DIVISOR = 32;
+
+    private final SpillManager manager;
+    private final Consumer<Throwable> errorHandler;
+    private final Set<SpillFile> files = new HashSet<>();
+
+    /** Held while a file is created. Query threads take only the monitor, so they never wait for that. */
+    private final ReentrantLock appendLock = new ReentrantLock();
+
+    private @Nullable SpillFile newestFile;
+    private long fileBytes;
+    private volatile boolean isClosed;
+
+    SpillSpace(SpillManager manager, Consumer<Throwable> errorHandler) {
+        this.manager = manager;
+        this.errorHandler = errorHandler;
+    }
+
+    public long getThresholdBytes() {
+        return manager.config.thresholdBytes();
+    }
+
+    /** Runs job, which may only write blocks, on an I/O thread. Its failure fails the query. */
+    public CompletableFuture<Void> submitWrite(Runnable job) {
+        return submitJob(
+                        () -> {
+                            job.run();
+                            return true;
+                        },
+                        manager.ioExecutor)
+                .<Void>thenApply(_ -> null)
+                .whenComplete((_, error) -> {
+                    if (error != null && !isClosed) {
+                        errorHandler.accept(error);
+                    }
+                });
+    }
+
+    /** Runs job, which may only read blocks, on an I/O thread. */
+    public <T> CompletableFuture<T> submitRead(Supplier<T> job) {
+        return submitJob(job, manager.ioExecutor);
+    }
+
+    /** Runs job, which computes and may read and write many blocks, on a thread that no other job waits for. */
+    public <T> CompletableFuture<T> submitBlockingJob(Supplier<T> job) {
+        return submitJob(job, manager.blockingExecutor);
+    }
+
+    /** @param operatorName the owner of batches, which an error names */
+    public SpillBlock writeBlock(List<Batch> batches, String operatorName) {
+        if (manager.config.limitBytes() == 0) {
+            throw new NyalaException(
+                    SqlState.OUT_OF_MEMORY,
+                    "out of memory in " + operatorName
+                            + ": the query needs more than its limit on one worker, and spill-limit is 0");
+        }
+        List<ByteString> encodings =
+                batches.stream().map(BatchCodec::encodeBatch).toList();
+        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(encodings.stream()
+                .mapToLong(encoding -> Integer.BYTES + encoding.size())
+                .sum()));
+        encodings.forEach(encoding -> encoding.copyTo(bytes.putInt(encoding.size())));
+        try {
+            SpillBlock block = allocateBlock(bytes.capacity(), computeChecksum(bytes));
+            block.file.writeBytes(bytes.flip(), block.position);
+
+            return block;
+        } catch (IOException e) {
+            throw createIoError("write", e);
+        }
+    }
+
+    /** Returns the batches of block. Each is decoded by the thread that takes it from the iterator. */
+    public Iterator<Batch> readBlock(SpillBlock block) {
+        ByteBuffer bytes;
+        try {
+            bytes = block.file.readBytes(block.position, block.byteCount);
+        } catch (IOException e) {
+            throw createIoError("read", e);
+        }
+        if (computeChecksum(bytes) != block.checksum) {
+            throw createIoError("read", new IOException("wrong checksum at offset " + block.position));
+        }
+        List<ByteBuffer> encodings = new ArrayList<>();
+        while (bytes.hasRemaining()) {
+            int length = bytes.getInt();
+            encodings.add(bytes.slice(bytes.position(), length));
+            bytes.position(bytes.position() + length);
+        }
+        return encodings.stream().map(BatchCodec::decodeBatch).iterator();
+    }
+
+    /** Declares that block will not be read again. */
+    public synchronized void releaseBlock(SpillBlock block) {
+        if (--block.file.liveBlockCount == 0) {
+            deleteFile(block.file);
+        }
+    }
+
+    /** Deletes every file. Later reads and writes fail. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        List.copyOf(files).forEach(this::deleteFile);
+    }
+
+    private <T> CompletableFuture<T> submitJob(Supplier<T> job, ExecutorService executor) {
+        try {
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        checkOpen();
+                        return job.get();
+                    },
+                    executor);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(
+                    new NyalaException(SqlState.ADMIN_SHUTDOWN, "the worker is shutting down", e));
+        }
+    }
+
+    private SpillBlock allocateBlock(int byteCount, int checksum) throws IOException {
+        appendLock.lock();
+        try {
+            SpillBlock block = appendToNewestFile(byteCount, checksum);
+            if (block != null) {
+                return block;
+            }
+            manager.checkQuota(manager.getUsedBytes() + byteCount);
+            return appendToNewFile(new SpillFile(manager.config.directory()), byteCount, checksum);
+        } finally {
+            appendLock.unlock();
+        }
+    }
+
+    private synchronized @Nullable SpillBlock appendToNewestFile(int byteCount, int checksum) {
+        return newestFile == null || newestFile.sizeBytes >= Math.max(MIN_FILE_BYTES, fileBytes / FILE_SIZE_DIVISOR)
+                ? null
+                : appendBlock(newestFile, byteCount, checksum);
+    }
+
+    private synchronized SpillBlock appendToNewFile(SpillFile file, int byteCount, int checksum) {
+        files.add(file);
+        newestFile = file;
+        if (isClosed) {
+            deleteFile(file);
+        }
+        checkOpen();
+        return appendBlock(file, byteCount, checksum);
+    }
+
+    private SpillBlock appendBlock(SpillFile file, int byteCount, int checksum) {
+        manager.reserveDisk(byteCount);
+        SpillBlock block = new SpillBlock(file, file.sizeBytes, byteCount, checksum);
+        file.sizeBytes += byteCount;
+        file.liveBlockCount++;
+        fileBytes += byteCount;
+        return block;
+    }
+
+    /** Closing the last descriptor frees the file's extents, which can take long, so another thread does that. */
+    private void deleteFile(SpillFile file) {
+        if (!files.remove(file)) {
+            return;
+        }
+        newestFile = newestFile == file ? null : newestFile;
+        fileBytes -= file.sizeBytes;
+        manager.releaseDisk(file.sizeBytes);
+        Thread.startVirtualThread(() -> {
+            try {
+                file.channel.close();
+            } catch (IOException e) {
+                LOGGER.warn("Cannot close a spill file in {}", manager.config.directory(), e);
+            }
+        });
+    }
+
+    private void checkOpen() {
+        if (isClosed) {
+            throw new NyalaException(SqlState.QUERY_CANCELED, "the query has been stopped");
+        }
+    }
+
+    private NyalaException createIoError(String action, IOException cause) {
+        return new NyalaException(
+                SqlState.IO_ERROR,
+                "cannot %s a spill file in %s: %s".formatted(action, manager.config.directory(), cause),
+                cause);
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.duplicate().clear());
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,126 @@
+package io.nyala.execution.window;
+
+import io.nyala.common.Futures;
+import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.buffer.IndexedRows;
+import io.nyala.execution.buffer.PagedRows;
+import io.nyala.execution.buffer.ReadAheadSource;
+import io.nyala.execution.buffer.SpillableRows;
+import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.RangeSourceFactory;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.execution.pipeline.SupplierSource;
+import io.nyala.execution.pipeline.WorkingSet;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a Window node over partitions that do not fit in memory. The sorted rows, their partitions and peer groups, and
+ * the segment trees can all spill. The usual evaluators read them through page caches, on a thread that may wait for the disk.
+ */
+final class PagedWindow {
+    /** One job returns about this many bytes of input columns. */
+    private static final long JOB_BYTES = 1 << 20;
+
+    private final WindowLayout layout;
+    private final NodeContext context;
+    private final WorkingSet cache;
+    private final SpillableRows sortedRows;
+    private final SegmentWriter partitions;
+    private final SegmentWriter peers;
+    private final Queue<SpillableRows> derivedRows = new ConcurrentLinkedQueue<>();
+    private RangeSourceFactory.@Nullable RangeReader outputReader;
+    private int nextRow;
+
+    private PagedWindow(WindowLayout layout, NodeContext context) {
+        this.layout = layout;
+        this.context = context;
+        cache = new WorkingSet(context);
+        sortedRows = new SpillableRows(Columns.getTypes(layout.inputColumns()), context);
+        partitions = new SegmentWriter(layout.getPartitionIndexes(), context);
+        peers = new SegmentWriter(layout.getOrderIndexes(), context);
+    }
+
+    /** Returns the output rows for sortedInput, which is in the order of layout.getSortKeys(). */
+    static Source evaluateRows(Source sortedInput, WindowLayout layout, NodeContext context) {
+        context.addToCounter("paged windows", 1);
+        PagedWindow window = new PagedWindow(layout, context);
+        Source output = Sources.continueWith(Sources.consumeBatches(sortedInput, window::addBatch), () -> {
+            window.partitions.finishInput();
+            window.peers.finishInput();
+            return new ReadAheadSource(window::startJob);
+        });
+        return Sources.runOnClose(output, window::releaseRows);
+    }
+
+    private void addBatch(Batch batch) {
+        PagedRows.checkRowCount(sortedRows.getRowCount() + batch.rowCount(), context);
+        sortedRows.addBatch(batch);
+        boolean[] startsRun = new boolean[batch.rowCount()];
+        partitions.addBatch(batch, startsRun);
+        peers.addBatch(batch, startsRun);
+    }
+
+    private @Nullable CompletableFuture<Iterator<Batch>> startJob() {
+        int firstRow = nextRow;
+        long rowCount = sortedRows.getRowCount();
+        if (firstRow == rowCount) {
+            return null;
+        }
+        long rowBytes = Long.BYTES * (1L + layout.node().calls().size()) + sortedRows.getFlatBytes() / rowCount;
+        int endRow = (int) Math.min(rowCount, firstRow + Math.max(1, JOB_BYTES / rowBytes));
+        nextRow = endRow;
+        return context.spillSpace().submitBlockingJob(() -> {
+            long startNanos = System.nanoTime();
+            RangeSourceFactory.RangeReader reader = getOrCreateOutputReader();
+            List<Batch> batches = new ArrayList<>();
+            for (int row = firstRow; row < endRow; row += Batch.TARGET_ROW_COUNT) {
+                context.checkCancellation();
+                batches.add(reader.readRows(row, Math.min(Batch.TARGET_ROW_COUNT, endRow - row)));
+            }
+            context.statistics().addCpuNanos(System.nanoTime() - startNanos);
+            return batches.iterator();
+        });
+    }
+
+    private RangeSourceFactory.RangeReader getOrCreateOutputReader() {
+        if (outputReader == null) {
+            NodeContext cacheContext = cache.getContext();
+            outputReader = new WindowInput(
+                            layout,
+                            new PagedRows(sortedRows, cacheContext),
+                            partitions.openSegments(cacheContext),
+                            peers.openSegments(cacheContext),
+                            this::storeRows)
+                    .createOutputReader(cacheContext);
+        }
+        return outputReader;
+    }
+
+    private IndexedRows storeRows(List<DataType> types, SupplierSource.BatchSupplier batches) {
+        SpillableRows rows = new SpillableRows(types, context);
+        derivedRows.add(rows);
+        batches.forEachBatch(batch -> {
+            rows.addBatch(batch);
+            Futures.awaitResult(context.memory().getRevocationFuture());
+        });
+        return new PagedRows(rows, cache.getContext());
+    }
+
+    /** A job that is still running then fails, and nothing reads its result. */
+    private void releaseRows() {
+        sortedRows.close();
+        partitions.close();
+        peers.close();
+        derivedRows.forEach(SpillableRows::close);
+        cache.close();
+    }
+}
