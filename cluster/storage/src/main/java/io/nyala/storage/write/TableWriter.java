@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableWriter implements AutoCloseable {
     public static final int MAX_PARTITION_COUNT = 200_000;
 
+    public static final long MIN_MEMORY_BYTES = 8 << 20;
     private static final int MAX_OPEN_FILE_COUNT = 512;
     private static final long MAX_ROW_GROUP_BYTES = 64L << 20;
     private static final CompletableFuture<?> WRITABLE = CompletableFuture.completedFuture(null);
@@ -59,7 +60,7 @@ public final class TableWriter implements AutoCloseable {
 
     private final FileStore store;
     private final FileIdRange fileIds;
-    private final long memoryLimitBytes;
+
     private final BatchPartitioner partitioner;
     private final List<Column> storedColumns;
     private final List<DataType> storedTypes;
@@ -72,6 +73,7 @@ public final class TableWriter implements AutoCloseable {
     private final Map<List<Object>, Partition> partitions = new HashMap<>();
     private final List<NewFile> storedFiles = new ArrayList<>();
     private CompletableFuture<?> writable = WRITABLE;
+    private long memoryLimitBytes = MIN_MEMORY_BYTES;
     private long bufferedBytes;
     private long encodingBytes;
     private int idleFileCount;
@@ -81,7 +83,7 @@ public final class TableWriter implements AutoCloseable {
     public TableWriter(FileStore store, WriteLayout layout, FileIdRange fileIds) {
         this.store = store;
         this.fileIds = fileIds;
-        memoryLimitBytes = Math.min(Runtime.getRuntime().maxMemory() / 6, 512L << 20);
+
         partitioner = new BatchPartitioner(layout);
         storedColumns = layout.getStoredColumns();
         storedTypes = storedColumns.stream().map(Column::type).toList();
@@ -116,6 +118,11 @@ public final class TableWriter implements AutoCloseable {
     /** Completes when there is room for more rows, and fails if the write has failed. */
     public synchronized CompletableFuture<?> getWritableFuture() {
         return result.isDone() ? result : writable;
+    }
+
+    /** Lets the buffers grow to byteCount, which gives larger row groups and fewer files. It starts at MIN_MEMORY_BYTES. */
+    public synchronized void raiseMemoryLimit(long byteCount) {
+        memoryLimitBytes = Math.max(memoryLimitBytes, byteCount);
     }
 
     public synchronized long getRetainedBytes() {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads every row of some row groups in order, and verifies page CRCs. */
 public final class BatchFileReader {
+    private static final int MAX_BATCH_VALUE_COUNT = 128 * Batch.TARGET_ROW_COUNT;
+
     private final ParquetInput input;
     private final Iterator<RowGroup> rowGroups;
     private final List<ColumnReader> columns;
@@ -24,6 +26,16 @@ public final class BatchFileReader {
         this.columns = columns;
     }
 
+    /** Returns the rows of one batch, which are fewer for many columns and for long values. */
+    public static int computeBatchRowCount(RowGroup rowGroup, List<ColumnReader> columns) {
+        int rowCount = Integer.highestOneBit(
+                Math.clamp(MAX_BATCH_VALUE_COUNT / Math.max(1, columns.size()), 1, Batch.TARGET_ROW_COUNT));
+        for (ColumnReader column : columns) {
+            rowCount = Math.min(rowCount, column.getMaxBatchRowCount(rowGroup));
+        }
+        return rowCount;
+    }
+
     /** Returns null after the last batch. */
     public @Nullable Batch readBatch() {
         if (nextRow == endRow) {
@@ -31,11 +43,8 @@ public final class BatchFileReader {
                 return null;
             }
             RowGroup rowGroup = rowGroups.next();
-            batchRowCount = Batch.TARGET_ROW_COUNT;
-            for (ColumnReader column : columns) {
-                column.openRowGroup(input, rowGroup, true);
-                batchRowCount = Math.min(batchRowCount, column.getMaxBatchRowCount(rowGroup));
-            }
+            batchRowCount = computeBatchRowCount(rowGroup, columns);
+            columns.forEach(column -> column.openRowGroup(input, rowGroup, true));
             nextRow = 0;
             endRow = rowGroup.rowCount();
         }

@@ -41,6 +41,7 @@ public final class BatchFileWriter implements Closeable {
     /** A multiple of the batch size, so that a scan's batches do not span pages. */
     private static final int PAGE_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
 
+    private static final int MAX_PREALLOCATED_COLUMN_COUNT = 64;
     private static final long MAX_PAGE_BYTES = 2 << 20;
     private static final long MAX_VALUE_BYTES = 128 << 20;
     private static final long MAX_ROW_GROUP_BYTES = 96L << 20;
@@ -172,8 +173,9 @@ public final class BatchFileWriter implements Closeable {
         }
 
         void appendRows(Vector rows) {
-            int expectedRowCount =
-                    rows.size() < Batch.TARGET_ROW_COUNT && pages.isEmpty() ? rows.size() : PAGE_ROW_COUNT;
+            boolean isPageLikelyShort = (rows.size() < Batch.TARGET_ROW_COUNT && pages.isEmpty())
+                    || columns.size() > MAX_PREALLOCATED_COLUMN_COUNT;
+            int expectedRowCount = isPageLikelyShort ? rows.size() : PAGE_ROW_COUNT;
             VectorBuilder page = openPage == null ? VectorBuilder.create(type, expectedRowCount) : openPage;
             openPage = page;
             page.appendVector(rows);

@@ -24,6 +24,7 @@ import java.util.function.IntUnaryOperator;
 public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
     private static final double LARGE_ROW_COUNT = 20e6;
     private static final long LARGE_STATE_BYTES = 16 << 20;
+    private static final int WRITE_COPY_COUNT = 5;
     private static final double ROW_OVERHEAD_BYTES = 24;
     private static final double VALUE_BYTES = 16;
     private static final double MAX_STATE_BYTES = 1e15;
@@ -46,7 +47,7 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
                     case PlanNode.Join join -> estimateBytes(query, join.right());
                     case PlanNode.Sort sort -> estimateBytes(query, sort.input());
                     case PlanNode.Window window -> estimateBytes(query, window.input());
-                    case PlanNode.TableWrite write -> estimateBytes(query, write.input());
+                    case PlanNode.TableWrite write -> addWriteBuffers(estimateBytes(query, write.input()));
                     default -> 0;
                 };
             }
@@ -87,6 +88,11 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
                     .addAllFragmentStateBytes(fragmentStateBytes);
         }
         return request.build();
+    }
+
+    /** A write holds its rows several times over: as input, decoded, buffered and encoded. */
+    private static double addWriteBuffers(double rowBytes) {
+        return rowBytes + Math.min(WRITE_COPY_COUNT * rowBytes, LARGE_STATE_BYTES);
     }
 
     private static double estimateBytes(PlannedQuery query, PlanNode node) {

@@ -96,6 +96,10 @@ public final class QueryRunner {
         return host.getAttemptCount();
     }
 
+    public SpoolDirectory getSpools() {
+        return spools;
+    }
+
     public long getReceivedStartCount() {
         return host.getReceivedStartCount();
     }

@@ -10,7 +10,6 @@ import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
-import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.storage.external.PartitionPath;
@@ -36,9 +35,9 @@ final class ParquetRowConverter implements AutoCloseable {
     private final ParquetInput input;
     private final ParquetOptions options;
     private final EvaluationContext context;
-    private final List<ColumnReader> readers = new ArrayList<>();
+    private final List<WideFileReader.Source> sources = new ArrayList<>();
     private final List<Evaluator> outputs = new ArrayList<>();
-    private final BatchFileReader batches;
+    private final WideFileReader batches;
 
     /** Takes over input, and closes it also if construction fails. */
     ParquetRowConverter(
@@ -46,6 +45,7 @@ final class ParquetRowConverter implements AutoCloseable {
             List<PartitionPath.Assignment> assignments,
             List<Column> columns,
             ParquetOptions options,
+            UploadResources resources,
             EvaluationContext statementContext) {
         this.input = input;
         this.options = options;
@@ -76,7 +76,7 @@ final class ParquetRowConverter implements AutoCloseable {
                     outputs.add(bindColumn(column, source));
                 }
             }
-            batches = new BatchFileReader(input, footer.rowGroups(), readers);
+            batches = new WideFileReader(input, footer.rowGroups(), sources, resources);
         } catch (RuntimeException e) {
             input.close();
             throw e;
@@ -96,6 +96,7 @@ final class ParquetRowConverter implements AutoCloseable {
 
     @Override
     public void close() {
+        batches.close();
         input.close();
     }
 
@@ -106,8 +107,9 @@ final class ParquetRowConverter implements AutoCloseable {
     private Evaluator bindColumn(Column column, FileColumn.Supported source) {
         DataType readType = ColumnReader.canRead(source, column.type()) ? column.type() : source.getType();
         Column readColumn = new Column(column.id(), column.name(), readType, column.notNull());
-        int readerIndex = readers.size();
-        readers.add(new ColumnReader(source, readType, !options.allowsRounding()));
+        int readerIndex = sources.size();
+        sources.add(
+                new WideFileReader.Source(source, () -> new ColumnReader(source, readType, !options.allowsRounding())));
         UnaryOperator<Vector> conversion;
         try {
             conversion = options.allowsRounding()

@@ -1,9 +1,9 @@
 package io.nyala.coordinator.copy;
 
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.Column;
-import io.nyala.storage.FileStore;
 import io.nyala.storage.StorageErrors;
 import io.nyala.storage.external.UploadStream;
 import io.nyala.vector.Batch;
@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +25,14 @@ public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable
     private final @Nullable UploadStream tree;
     private final List<Column> columns;
     private final ParquetOptions options;
-    private final FileStore store;
+    private final UploadResources resources;
     private final EvaluationContext context;
     private volatile @Nullable ParquetRowConverter file;
     private volatile boolean isClosed;
-    private String fileName = "";
+    /** Receives and opens the next file, and gives whether there is one. Null while file may have further rows. */
+    private @Nullable CompletableFuture<Boolean> openingFuture;
+
+    private volatile String fileName = "";
     private boolean isLastFile;
     private @Nullable Batch nextBatch;
 
@@ -37,30 +41,42 @@ public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable
             InputStream input,
             ParquetOptions options,
             List<Column> columns,
-            FileStore store,
+            UploadResources resources,
             EvaluationContext context) {
         this.input = input;
         this.tree = options.isTree() ? new UploadStream(input) : null;
         this.options = options;
         this.columns = columns;
-        this.store = store;
+        this.resources = resources;
         this.context = context;
+    }
+
+    /** Returns a future that completes when hasNext will wait no longer for the input, unless a file has no rows. */
+    public CompletableFuture<?> getReadableFuture() {
+        if (nextBatch == null && openingFuture == null) {
+            ParquetRowConverter current = file;
+            try {
+                nextBatch = current == null ? null : current.readBatch();
+            } catch (NyalaException e) {
+                throw StorageErrors.addFileName(fileName, e);
+            }
+            openingFuture = nextBatch == null
+                    ? CompletableFuture.supplyAsync(this::tryOpenNextFile, Thread::startVirtualThread)
+                    : null;
+        }
+        return openingFuture == null ? CompletableFuture.completedFuture(null) : openingFuture.copy();
     }
 
     @Override
     public boolean hasNext() {
-        try {
-            while (nextBatch == null) {
-                ParquetRowConverter current = file;
-                nextBatch = current == null ? null : current.readBatch();
-                if (nextBatch == null && !openNextFile()) {
-                    return false;
-                }
+        while (nextBatch == null) {
+            Futures.awaitResult(getReadableFuture());
+            if (openingFuture != null && !openingFuture.join()) {
+                return false;
             }
-            return true;
-        } catch (IOException | NyalaException e) {
-            throw StorageErrors.addFileName(fileName, e);
+            openingFuture = null;
         }
+        return true;
     }
 
     @Override
@@ -80,6 +96,14 @@ public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable
         closeFile();
     }
 
+    private boolean tryOpenNextFile() {
+        try {
+            return openNextFile();
+        } catch (IOException | NyalaException e) {
+            throw StorageErrors.addFileName(fileName, e);
+        }
+    }
+
     private boolean openNextFile() throws IOException {
         closeFile();
         if (isLastFile) {
@@ -92,9 +116,9 @@ public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable
             return false;
         }
         fileName = entry.path();
-        Path path = store.createTemporaryPath();
+        Path path = resources.store().createTemporaryPath();
         file = new ParquetRowConverter(
-                UploadStream.spoolFile(input, entry, path), entry.assignments(), columns, options, context);
+                UploadStream.spoolFile(input, entry, path), entry.assignments(), columns, options, resources, context);
         if (isClosed) {
             closeFile();
         }

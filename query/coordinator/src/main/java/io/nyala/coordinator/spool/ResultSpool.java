@@ -6,35 +6,46 @@ import io.nyala.common.SqlState;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BatchCodec;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Holds the result of one attempt, in memory and then on disk, until the attempt has succeeded. Thread-safe. */
+/**
+ * Holds the result of one attempt, in memory and then on disk, until the attempt has succeeded. Query threads only encode
+ * batches; the directory's executor writes them, and a batch is readable before it has been written. Thread-safe.
+ */
 public final class ResultSpool implements ExchangeSink, AutoCloseable {
     public static final long MAX_RESULT_BYTES = 16L << 30;
     private static final long MAX_MEMORY_BYTES = 16 << 20;
 
-    private record Extent(long offset, int length) {}
+    private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
+    private static final CompletableFuture<Void> WRITABLE = CompletableFuture.completedFuture(null);
+
+    /** @param unwrittenBytes null once they are in the file */
+    private record Extent(long offset, int length, @Nullable ByteString unwrittenBytes) {}
 
     private final SpoolDirectory directory;
+    private final Executor writeExecutor;
+    private final SpoolFile file;
     private final List<Batch> memoryBatches = new ArrayList<>();
     private final List<Extent> extents = new ArrayList<>();
     private long memoryBytes;
     private long fileBytes;
     private long rowCount;
-    private @Nullable FileChannel file;
+    private int writtenExtentCount;
+    private CompletableFuture<Void> writableFuture = WRITABLE;
     private boolean isClosed;
 
-    ResultSpool(SpoolDirectory directory) {
+    ResultSpool(SpoolDirectory directory, Executor writeExecutor) {
+        this.writeExecutor = writeExecutor;
+        this.file = directory.createFile();
         this.directory = directory;
     }
 
@@ -52,17 +63,12 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
             return memoryBatches.get(batchIndex);
         }
         Extent extent = extents.get(batchIndex - memoryBatches.size());
-        ByteBuffer buffer = ByteBuffer.allocate(extent.length());
-        try {
-            while (buffer.hasRemaining()) {
-                if (Objects.requireNonNull(file).read(buffer, extent.offset() + buffer.position()) < 0) {
-                    throw new IOException("the file is truncated");
-                }
-            }
-        } catch (IOException e) {
-            throw new NyalaException(SqlState.IO_ERROR, "cannot read the spooled result: " + e.getMessage(), e);
+        if (extent.unwrittenBytes() != null) {
+            return BatchCodec.decodeBatch(extent.unwrittenBytes());
         }
-        return BatchCodec.decodeBatch(buffer.flip());
+        byte[] bytes = new byte[extent.length()];
+        file.readBytes(extent.offset(), bytes, 0, bytes.length);
+        return BatchCodec.decodeBatch(ByteBuffer.wrap(bytes));
     }
 
     public Iterator<Batch> readBatches() {
@@ -87,8 +93,8 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> getWritableFuture() {
-        return CompletableFuture.completedFuture(null);
+    public synchronized CompletableFuture<Void> getWritableFuture() {
+        return writableFuture;
     }
 
     @Override
@@ -108,19 +114,13 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         extents.clear();
         directory.releaseMemory(memoryBytes);
         memoryBytes = 0;
-        try {
-            if (file != null) {
-                file.close();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        file.close();
     }
 
     private synchronized boolean addToMemory(Batch batch) {
         long byteCount = batch.getRetainedBytes();
         if (isClosed
-                || file != null
+                || !extents.isEmpty()
                 || memoryBytes + byteCount > MAX_MEMORY_BYTES
                 || !directory.reserveMemory(byteCount)) {
             return false;
@@ -141,19 +141,62 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
                             "the result exceeds the limit of %d GiB".formatted(MAX_RESULT_BYTES >> 30))
                     .withHint("Add a LIMIT, or store the result with CREATE TABLE AS.");
         }
-        try {
-            if (file == null) {
-                file = directory.openFile();
-            }
-            ByteBuffer buffer = bytes.asReadOnlyByteBuffer();
-            while (buffer.hasRemaining()) {
-                file.write(buffer);
-            }
-        } catch (IOException e) {
-            throw new NyalaException(SqlState.DISK_FULL, "cannot spool the result to disk: " + e.getMessage(), e);
-        }
-        extents.add(new Extent(fileBytes, bytes.size()));
+        file.reserveLength(fileBytes + bytes.size());
+        extents.add(new Extent(fileBytes, bytes.size(), bytes));
         fileBytes += bytes.size();
         rowCount += batchRowCount;
+        if (writableFuture.state() == Future.State.SUCCESS && getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
+            writableFuture = new CompletableFuture<>();
+        }
+        if (extents.size() == writtenExtentCount + 1) {
+            writeExecutor.execute(this::writeExtent);
+        }
+    }
+
+    /** Writes the first unwritten extent. After a failure the remaining ones stay in memory, and the sink is not writable. */
+    private void writeExtent() {
+        Extent extent;
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            extent = extents.get(writtenExtentCount);
+        }
+        CompletableFuture<Void> blocked;
+        try {
+            file.writeBytes(
+                    extent.offset(),
+                    Objects.requireNonNull(extent.unwrittenBytes()).toByteArray(),
+                    0,
+                    extent.length());
+        } catch (RuntimeException | OutOfMemoryError e) {
+            synchronized (this) {
+                blocked = writableFuture;
+                writableFuture = CompletableFuture.failedFuture(e);
+            }
+            blocked.completeExceptionally(e);
+            return;
+        }
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            extents.set(writtenExtentCount++, new Extent(extent.offset(), extent.length(), null));
+            if (writtenExtentCount < extents.size()) {
+                writeExecutor.execute(this::writeExtent);
+            }
+            if (getUnwrittenBytes() > MAX_UNWRITTEN_BYTES / 2) {
+                return;
+            }
+            blocked = writableFuture;
+            writableFuture = WRITABLE;
+        }
+        blocked.complete(null);
+    }
+
+    private long getUnwrittenBytes() {
+        return writtenExtentCount == extents.size()
+                ? 0
+                : fileBytes - extents.get(writtenExtentCount).offset();
     }
 }

@@ -1,25 +1,53 @@
 package io.nyala.coordinator.spool;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.common.ThreadPools;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Creates the spools of one worker, and bounds the heap that they hold together. */
+/** Creates the spools of one worker, and bounds the heap and the disk space that they hold together. Thread-safe. */
 public final class SpoolDirectory {
+    public static final long DEFAULT_DISK_LIMIT_BYTES = 64L << 30;
+    private static final int WRITER_THREAD_COUNT = 4;
+
     private final Path directory;
     private final AtomicLong availableMemoryBytes;
+    private final long diskLimitBytes;
+    private final AtomicLong diskBytes = new AtomicLong();
+    private final Executor writeExecutor;
+
+    public SpoolDirectory(Path directory, long memoryLimitBytes) {
+        this(
+                directory,
+                memoryLimitBytes,
+                DEFAULT_DISK_LIMIT_BYTES,
+                ThreadPools.createOnDemandPool("spool", WRITER_THREAD_COUNT));
+    }
 
     /** Spool files are unlinked as soon as they are open, so directory holds nothing after a crash. */
-    public SpoolDirectory(Path directory, long memoryLimitBytes) {
+    SpoolDirectory(Path directory, long memoryLimitBytes, long diskLimitBytes, Executor writeExecutor) {
         this.directory = directory;
         this.availableMemoryBytes = new AtomicLong(memoryLimitBytes);
+        this.diskLimitBytes = diskLimitBytes;
+        this.writeExecutor = writeExecutor;
     }
 
     public ResultSpool createSpool() {
-        return new ResultSpool(this);
+        return new ResultSpool(this, writeExecutor);
+    }
+
+    /** Does no I/O. */
+    public SpoolFile createFile() {
+        return new SpoolFile(this);
+    }
+
+    public long getDiskBytes() {
+        return diskBytes.get();
     }
 
     boolean reserveMemory(long byteCount) {
@@ -34,9 +62,27 @@ public final class SpoolDirectory {
         availableMemoryBytes.addAndGet(byteCount);
     }
 
-    FileChannel openFile() throws IOException {
-        Path file = Files.createTempFile(Files.createDirectories(directory), "result", ".spool");
-        return FileChannel.open(
-                file, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+    void reserveDisk(long byteCount) {
+        if (diskBytes.addAndGet(byteCount) > diskLimitBytes) {
+            releaseDisk(byteCount);
+            throw new NyalaException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the results and uploads on this worker exceed its spool-limit of %d MiB"
+                                    .formatted(diskLimitBytes >> 20))
+                    .withHint("Close cursors, add a LIMIT, or store the result with CREATE TABLE AS.");
+        }
+    }
+
+    void releaseDisk(long byteCount) {
+        diskBytes.addAndGet(-byteCount);
+    }
+
+    RandomAccessFile openFile() throws IOException {
+        Path path = Files.createTempFile(Files.createDirectories(directory), "result", ".spool");
+        try {
+            return new RandomAccessFile(path.toFile(), "rw");
+        } finally {
+            Files.delete(path);
+        }
     }
 }

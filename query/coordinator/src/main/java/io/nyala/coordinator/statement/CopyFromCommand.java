@@ -6,40 +6,34 @@ import io.nyala.coordinator.copy.CopyOptions;
 import io.nyala.coordinator.copy.CopyReader;
 import io.nyala.coordinator.copy.ParquetOptions;
 import io.nyala.coordinator.copy.ParquetUploadReader;
+import io.nyala.coordinator.copy.UploadResources;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.Services;
+import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.spool.InputSpool;
 import io.nyala.execution.write.WriteResult;
+import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.Statement;
-import io.nyala.vector.Batch;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.Spliterator;
-import java.util.Spliterators;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
-/** COPY FROM STDIN. A large input streams into the write, which therefore cannot be retried. */
+/** COPY FROM STDIN.  */
 record CopyFromCommand(Statement.CopyFrom copy) implements Command {
-    /** The planner's estimate for an input whose size is unknown. */
-    private static final double ESTIMATED_ROW_COUNT = 1e6;
+    /** The page buffers of a Parquet upload may take this part of the memory of a query. */
+    private static final int DECODER_MEMORY_DIVISOR = 6;
 
-    private static final long READ_AHEAD_BYTES = 8 << 20;
-
-    /** @param isComplete whether batches are the whole input */
-    private record Prefix(List<Batch> batches, boolean isComplete) {}
+    private static final double TEXT_BYTES_PER_VALUE = 12;
+    private static final double PARQUET_BYTES_PER_VALUE = 3;
 
     @Override
     public CommandResult execute(StatementContext context) {
@@ -67,12 +61,14 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
         List<Column> columns = getInputColumns(table);
         CopyOptions options = CopyOptions.parseOptions(
                 copy.options(), true, columns.stream().map(Column::name).toList());
-        try (InputStream input = context.getSession().getChannel().beginCopyInput(options.isBinary(), columns.size())) {
-            return writeBatches(
-                    context,
-                    writer,
-                    new CopyReader(
-                            input, options, table, columns, context.getScope().evaluationContext()));
+        EvaluationContext evaluationContext = context.getScope().evaluationContext();
+        try (CopyWrite write = new CopyWrite(
+                context,
+                writer,
+                beginInput(context, options.isBinary(), columns.size()),
+                input -> new CopyReader(input, options, table, columns, evaluationContext),
+                TEXT_BYTES_PER_VALUE * columns.size())) {
+            return write.writeInput();
         }
     }
 
@@ -80,50 +76,31 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
             throws IOException {
         LoadWarnings warnings = new LoadWarnings();
         ParquetOptions options = ParquetOptions.parseOptions(copy.options(), copy.columnNames(), warnings::addWarning);
-        try (InputStream input = context.getSession()
-                        .getChannel()
-                        .beginCopyInput(true, table.getColumns().size());
-                ParquetUploadReader reader = new ParquetUploadReader(
-                        input,
-                        options,
-                        table.getColumns(),
-                        context.getSession().getServices().fileStore(),
-                        context.getScope().evaluationContext())) {
-            WriteResult result = writeBatches(context, writer, reader);
+        Services services = context.getSession().getServices();
+        UploadResources resources = new UploadResources(
+                services.fileStore(),
+                services.runner().getSpools(),
+                services.queryMemoryBytes() / DECODER_MEMORY_DIVISOR);
+        EvaluationContext evaluationContext = context.getScope().evaluationContext();
+        List<Column> columns = table.getColumns();
+        try (CopyWrite write = new CopyWrite(
+                context,
+                writer,
+                beginInput(context, true, columns.size()),
+                input -> new ParquetUploadReader(input, options, columns, resources, evaluationContext),
+                PARQUET_BYTES_PER_VALUE * columns.size())) {
+            WriteResult result = write.writeInput();
             warnings.sendWarnings(context.getSession());
             return result;
         }
     }
 
-    /** An input that ends within READ_AHEAD_BYTES is planned with its exact size, and its write can be retried. */
-    private static WriteResult writeBatches(
-            StatementContext context, TableWriteRunner writer, Iterator<Batch> batches) {
-        Prefix prefix = context.awaitResult(
-                CompletableFuture.supplyAsync(() -> readPrefix(batches), Thread::startVirtualThread));
-        if (prefix.isComplete()) {
-            return writer.writeBatches(context.getScope(), prefix.batches());
-        }
-        Iterator<Batch> allBatches = Stream.concat(
-                        prefix.batches().stream(),
-                        StreamSupport.stream(Spliterators.spliteratorUnknownSize(batches, Spliterator.ORDERED), false))
-                .iterator();
-        return writer.runWrite(
-                        writer.planWrite(context.getScope(), () -> allBatches, ESTIMATED_ROW_COUNT),
-                        context.getRunOptions(false, false))
-                .files();
-    }
-
-    private static Prefix readPrefix(Iterator<Batch> batches) {
-        List<Batch> prefixBatches = new ArrayList<>();
-        for (long byteCount = 0;
-                byteCount < READ_AHEAD_BYTES;
-                byteCount += prefixBatches.getLast().getRetainedBytes()) {
-            if (!batches.hasNext()) {
-                return new Prefix(prefixBatches, true);
-            }
-            prefixBatches.add(batches.next());
-        }
-        return new Prefix(prefixBatches, false);
+    private static InputSpool beginInput(StatementContext context, boolean isBinary, int columnCount) {
+        Session session = context.getSession();
+        return new InputSpool(
+                session.getChannel().beginCopyInput(isBinary, columnCount),
+                session.getServices().runner().getSpools(),
+                CopyWrite.SPOOL_BYTES);
     }
 
     private List<Column> getInputColumns(TableMetadata table) {

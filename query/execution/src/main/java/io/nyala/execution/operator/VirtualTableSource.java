@@ -7,10 +7,21 @@ import io.nyala.vector.Batch;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a VirtualTable. If its iterator may block, each batch is fetched on a virtual thread, one batch ahead. */
+/** Reads a VirtualTable. If its iterator may block, each batch is fetched on another thread, one batch ahead. */
 public final class VirtualTableSource {
+    /** Not virtual threads: decoding the input of a COPY would keep their few carriers from the sessions of short queries. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    private static final ExecutorService FETCH_POOL = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .daemon()
+            .priority(Thread.MIN_PRIORITY)
+            .name("virtual-scan-", 0)
+            .factory());
+
     private final PlanNode.VirtualScan scan;
 
     private VirtualTableSource(PlanNode.VirtualScan scan) {
@@ -42,7 +53,7 @@ public final class VirtualTableSource {
     private final class PrefetchingReader implements Source {
         private @Nullable Iterator<Batch> batches;
         private CompletableFuture<Optional<Batch>> nextBatch = new CompletableFuture<>();
-        private Thread fetchThread = startFetch(nextBatch);
+        private Future<?> fetchTask = startFetch(nextBatch);
         private boolean isFinished;
 
         @Override
@@ -54,7 +65,7 @@ public final class VirtualTableSource {
             isFinished = batch == null;
             if (!isFinished) {
                 nextBatch = new CompletableFuture<>();
-                fetchThread = startFetch(nextBatch);
+                fetchTask = startFetch(nextBatch);
             }
             return batch;
         }
@@ -72,12 +83,12 @@ public final class VirtualTableSource {
         @Override
         public void close() {
             if (!nextBatch.isDone()) {
-                fetchThread.interrupt();
+                fetchTask.cancel(true);
             }
         }
 
-        private Thread startFetch(CompletableFuture<Optional<Batch>> result) {
-            return Thread.startVirtualThread(() -> {
+        private Future<?> startFetch(CompletableFuture<Optional<Batch>> result) {
+            return FETCH_POOL.submit(() -> {
                 try {
                     if (batches == null) {
                         batches = scan.table().readBatches(scan);

@@ -22,10 +22,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Executes a TableWrite node. All instances on a worker share one writer, so that they share files too. */
 public final class TableWriteSink implements WriteSinkFactory {
+    private static final long MAX_BUFFER_BYTES = 512 << 20;
+
+    /** The encoder holds a second copy of the rows of a row group. */
+    private static final int RESERVED_BYTES_PER_BUFFERED_BYTE = 2;
+
     private final TableWriter writer;
     private final int[] inputIndexes;
     private final MemoryReservation reservation;
     private final CompletableFuture<Batch> output = new CompletableFuture<>();
+    private long grantedBytes;
 
     public TableWriteSink(FileStore store, TableWrite write, WriteContext writeContext, OperatorContext context) {
         writer = new TableWriter(
@@ -46,7 +52,9 @@ public final class TableWriteSink implements WriteSinkFactory {
             public void pushBatch(Batch batch) {
                 Vector[] columns =
                         Arrays.stream(inputIndexes).mapToObj(batch::getColumn).toArray(Vector[]::new);
-                writer.appendBatch(new Batch(columns, batch.rowCount()));
+                Batch rows = new Batch(columns, batch.rowCount());
+                growBuffers(writer.getRetainedBytes() + rows.getRetainedBytes());
+                writer.appendBatch(rows);
                 reservation.setBytes(writer.getRetainedBytes());
             }
 
@@ -78,6 +86,16 @@ public final class TableWriteSink implements WriteSinkFactory {
     public void close() {
         writer.close();
         reservation.close();
+    }
+
+    /** The writer flushes at half of its limit. It gets more as long as the worker has more, and otherwise flushes sooner. */
+    private synchronized void growBuffers(long neededBytes) {
+        if (2 * neededBytes > Math.max(grantedBytes, TableWriter.MIN_MEMORY_BYTES) && grantedBytes < MAX_BUFFER_BYTES) {
+            long requestedBytes = Math.min(MAX_BUFFER_BYTES, 3 * neededBytes);
+            grantedBytes = reservation.reserveUpTo(RESERVED_BYTES_PER_BUFFERED_BYTE * requestedBytes)
+                    / RESERVED_BYTES_PER_BUFFERED_BYTE;
+            writer.raiseMemoryLimit(grantedBytes);
+        }
     }
 
     private static WriteLayout createLayout(TableWrite write) {

@@ -1,0 +1,11 @@
+package io.nyala.coordinator.copy;
+
+import io.nyala.coordinator.spool.SpoolDirectory;
+import io.nyala.storage.FileStore;
+
+/**
+ * What the reader of a Parquet upload needs from its worker.
+ *
+ * @param decoderBytes the memory for the pages and dictionaries of the columns that are read together
+ */
+public record UploadResources(FileStore store, SpoolDirectory spools, long decoderBytes) {}
