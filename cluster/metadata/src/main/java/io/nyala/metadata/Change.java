@@ -128,6 +128,14 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
      */
     record UpdateReplicaSet(int replicaSetId, long baseModifiedVersion, List<String> workerNames) implements Request {}
 
+    /**
+     * Adds to the table's ImportedFiles.
+     *
+     * @param entries from ImportedFiles.encodeEntries
+     * @param requiresNew whether it is a serialization failure if the table already has one of entries
+     */
+    record RecordImport(int tableId, ByteString entries, boolean requiresNew) implements Request {}
+
     record SetWorkerLifecycle(String workerName, WorkerLifecycle lifecycle) implements Request {}
 
     /**

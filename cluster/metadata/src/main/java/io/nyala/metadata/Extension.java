@@ -9,7 +9,7 @@ public enum Extension {
     ROLE_SETTINGS(2),
     ROLE_LIMITS(3),
     TABLE_SORT_KEY(4),
-    TABLE_IMPORTED_PATHS(5),
+
     CLUSTER_IDENTITY(6);
 
     private final int tag;

@@ -74,6 +74,8 @@ public interface MetadataSnapshot {
     /** Whether roleId has privilege on a schema or relation, as superuser, as owner, or by a direct, inherited or public grant. */
     boolean hasPrivilege(int roleId, int objectId, Privilege privilege);
 
+    ImportedFiles getImportedFiles(int tableId);
+
     ReplicaSet getReplicaSet(int replicaSetId);
 
     Collection<ReplicaSet> getReplicaSets();

@@ -1,7 +1,6 @@
 package io.nyala.storage;
 
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
@@ -51,7 +50,7 @@ public interface FileStore {
      *
      * @param parser parses the values of column=value directories
      */
-    CompletableFuture<Change.AddFiles> importFiles(
+    CompletableFuture<ImportResult> importFiles(
             TableMetadata table, ImportOptions options, long writeId, ValueParser parser);
 
     /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */

@@ -1,11 +1,20 @@
 package io.nyala.storage;
 
+import io.nyala.metadata.ImportedFiles;
 import io.nyala.storage.external.ColumnCoverage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What IMPORT FILES reads.
  *
  * @param path relative to each worker's import directory
  * @param isMove whether the import takes the sources away, so that no replica needs to be a copy
+ * @param skippedFiles for IMPORT NEW FILES the files to leave out, and otherwise null
+ * @param skipsStoppedWorkers whether a dead worker causes a warning instead of an error
  */
-public record ImportOptions(String path, boolean isMove, ColumnCoverage coverage) {}
+public record ImportOptions(
+        String path,
+        boolean isMove,
+        ColumnCoverage coverage,
+        @Nullable ImportedFiles skippedFiles,
+        boolean skipsStoppedWorkers) {}

@@ -4,7 +4,6 @@ import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
@@ -75,7 +74,7 @@ public final class LocalFileStore implements FileStore {
     }
 
     @Override
-    public CompletableFuture<Change.AddFiles> importFiles(
+    public CompletableFuture<ImportResult> importFiles(
             TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
         return CompletableFuture.failedFuture(
                 new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "importing files requires a cluster"));

@@ -4,7 +4,6 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.Change;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.TableMetadata;
@@ -154,9 +153,9 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Change.AddFiles> importFiles(
+    public CompletableFuture<ImportResult> importFiles(
             TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
-        CompletableFuture<Change.AddFiles> result = new CompletableFuture<>();
+        CompletableFuture<ImportResult> result = new CompletableFuture<>();
         Future<?> task = blockingExecutor.submit(() -> result.completeAsync(
                 () -> new TableImport(peers, replicator, table, writeId, parser).importFiles(options), Runnable::run));
         result.exceptionally(_ -> {

@@ -49,13 +49,20 @@ final class AlterParser {
             case "drop" -> parseDrop(tokens);
             case "alter" -> parseAlterColumn(tokens);
             default -> {
+                boolean isNewOnly = tokens.acceptToken("new");
                 tokens.expectTokens("files", "from");
-                yield new AlterAction.ImportFiles(
-                        tokens.readText(Kind.STRING),
-                        tokens.isAt("(") ? CopyParser.parseOptionList(tokens) : Map.of(),
-                        tokens.acceptToken("move"));
+                yield parseImportSource(tokens, isNewOnly);
             }
         };
+    }
+
+    /** Parses the path of an import, and what follows it. */
+    static AlterAction.ImportFiles parseImportSource(TokenStream tokens, boolean isNewOnly) {
+        return new AlterAction.ImportFiles(
+                tokens.readText(Kind.STRING),
+                tokens.isAt("(") ? CopyParser.parseOptionList(tokens) : Map.of(),
+                tokens.acceptToken("move"),
+                isNewOnly);
     }
 
     private static AlterAction parseAddColumn(TokenStream tokens) {

@@ -64,12 +64,12 @@ class SqlParserTest {
     void parsesAlterActions() {
         var alter = (Statement.Alter)
                 parseStatement(
-                        "ALTER TABLE t DROP partition, RENAME a TO b, IMPORT FILES FROM 'x/y' MOVE, DROP PARTITION (day < DATE '2026-01-01', r IS NULL)");
+                        "ALTER TABLE t DROP partition, RENAME a TO b, IMPORT NEW FILES FROM 'x/y' MOVE, DROP PARTITION (day < DATE '2026-01-01', r IS NULL)");
         assertThat(alter.actions())
                 .startsWith(
                         new AlterAction.DropColumn("partition", false, false),
                         new AlterAction.RenameColumn("a", "b"),
-                        new AlterAction.ImportFiles("x/y", Map.of(), true));
+                        new AlterAction.ImportFiles("x/y", Map.of(), true, true));
         assertThat(((AlterAction.DropPartition) alter.actions().getLast()).filters())
                 .extracting(filter -> filter.columnName() + filter.operator())
                 .containsExactly("day<", "r=");

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a Daemon as this process, until SIGTERM or SIGINT. */
 public final class DaemonMain {
-    /** The exit status of a worker that the operator has removed for good. */
-    public static final int REMOVED_EXIT_STATUS = 3;
+    /** The exit status of a worker that the operator has removed. The JVM exits with 3 when it is out of memory. */
+    public static final int REMOVED_EXIT_STATUS = 4;
 
     private static final int MIN_CARRIER_COUNT = 3;
 

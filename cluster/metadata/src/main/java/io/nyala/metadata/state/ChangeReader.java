@@ -82,6 +82,7 @@ public final class ChangeReader {
                         in.readInt(), in.readPartitionSelection(), in.readLong(), in.readWriteHorizon(), in.readLong());
             case VERIFY_TABLES -> new Change.VerifyTables(in.readInt(), in.readInts());
             case RECORD_DIGESTED_LABEL -> new Change.RecordLabel(in.readInt(), in.readString(), in.readLong());
+            case RECORD_IMPORT -> new Change.RecordImport(in.readInt(), in.readBytes(), in.readBoolean());
             case RECORD_MERGE -> in.readMerge();
             case REPLACE_FILES -> new Change.ReplaceFiles(in.readInt(), in.readList(in::readLong), readFiles());
             case RECORD_LABEL -> new Change.RecordLabel(in.readInt(), in.readString());

@@ -139,6 +139,7 @@ public final class ChangeWriter {
             case Change.RecordLabel c -> List.of(ChangeTag.RECORD_LABEL, c.tableId(), c.label());
             case Change.UpdateReplicaSet c ->
                 List.of(ChangeTag.UPDATE_REPLICA_SET, c.replicaSetId(), c.baseModifiedVersion(), c.workerNames());
+            case Change.RecordImport c -> List.of(ChangeTag.RECORD_IMPORT, c.tableId(), c.entries(), c.requiresNew());
             case Change.SetWorkerLifecycle c -> List.of(ChangeTag.SET_WORKER_LIFECYCLE, c.workerName(), c.lifecycle());
         };
     }

@@ -93,6 +93,7 @@ public final class MetadataEditor {
                         baseFingerprint);
                 resolver.overwritePartitions(overwrite);
             }
+            case Change.RecordImport record -> applyOperation(removeKnownImports(record));
             case Change.ReplaceFiles replace -> resolver.replaceFiles(replace);
             default -> applyOperation(change);
         }
@@ -139,6 +140,10 @@ public final class MetadataEditor {
             case Change.SetPrivileges privileges -> roles.setPrivileges(privileges);
             case Change.RecordLabel label -> state.labels = LoadLabels.appendLabel(state.labels, label, state.version);
             case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
+            case Change.RecordImport record ->
+                state.importedFiles = state.importedFiles.plus(
+                        record.tableId(),
+                        state.getImportedFiles(record.tableId()).appendEntries(record.entries()));
             case Change.SetExtension set -> new ExtensionEditor(state).setExtension(set);
             case Change.AddFiles _,
                     Change.OverwritePartitions _,
@@ -191,6 +196,19 @@ public final class MetadataEditor {
         if (start.forced()) {
             state.openWrites = TreePMap.empty();
         }
+    }
+
+    private Change.RecordImport removeKnownImports(Change.RecordImport change) {
+        String tableName = state.requireTable(change.tableId()).getName();
+        ByteString newEntries = state.getImportedFiles(change.tableId()).findNewEntries(change.entries());
+        if (change.requiresNew() && newEntries.size() < change.entries().size()) {
+            throw new NyalaException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: one of the files was imported into table \"" + tableName
+                                    + "\" concurrently")
+                    .withHint("The transaction might succeed if retried.");
+        }
+        return new Change.RecordImport(change.tableId(), newEntries, false);
     }
 
     private void closeWrite(long writeId) {

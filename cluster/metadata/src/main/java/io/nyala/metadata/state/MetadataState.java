@@ -7,6 +7,7 @@ import io.nyala.metadata.Extensions;
 import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.Grant;
+import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
@@ -70,6 +71,7 @@ public final class MetadataState implements MetadataSnapshot {
     TreePMap<String, WorkerLifecycle> workerLifecycles = TreePMap.empty();
     TreePMap<Long, NodeIdentity> openWrites = TreePMap.empty();
     TreePMap<Long, Retirement> retirements = TreePMap.empty();
+    TreePMap<Integer, ImportedFiles> importedFiles = TreePMap.empty();
     TreePMap<Long, List<Operation.RecordMerge>> merges = TreePMap.empty();
     KeyLog commitIds = new KeyLog(List.of(), 128, 256);
     KeyLog labels = new KeyLog(List.of(), 1024, 1024);
@@ -110,6 +112,7 @@ public final class MetadataState implements MetadataSnapshot {
         workerLifecycles = base.workerLifecycles;
         openWrites = base.openWrites;
         retirements = base.retirements;
+        importedFiles = base.importedFiles;
         merges = base.merges;
         commitIds = base.commitIds;
         labels = base.labels;
@@ -217,6 +220,7 @@ public final class MetadataState implements MetadataSnapshot {
         retirements.values().forEach(retirement -> retirement.manifests().forEach(action));
         commitIds.chunks().forEach(action);
         labels.chunks().forEach(action);
+        importedFiles.values().forEach(files -> files.chunks().forEach(action));
     }
 
     @Override
@@ -322,6 +326,11 @@ public final class MetadataState implements MetadataSnapshot {
         FileDeletion.ReleasedReplicas released = new FileDeletion.ReleasedReplicas(replicaSetId, workerName);
         return retirements.values().stream()
                 .anyMatch(retirement -> retirement.replicas().contains(released));
+    }
+
+    @Override
+    public ImportedFiles getImportedFiles(int tableId) {
+        return importedFiles.getOrDefault(tableId, ImportedFiles.EMPTY);
     }
 
     @Override

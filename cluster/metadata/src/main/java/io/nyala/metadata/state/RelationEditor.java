@@ -177,6 +177,7 @@ record RelationEditor(MetadataState state) {
         state.grants = state.grants.minus(relation.getId());
         if (relation instanceof TableState table) {
             state.retire(table.manifestList.blobs(), List.of());
+            state.importedFiles = state.importedFiles.minus(table.getId());
         }
         findDependentViews(relation, 0).forEach(this::dropWithDependents);
     }

@@ -3,8 +3,12 @@ package io.nyala.metadata.state;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Extensions;
+import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.codec.BlobId;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.pcollections.TreePMap;
@@ -19,6 +23,7 @@ final class RootSections {
     private static final int OBJECT_EXTENSIONS = 3;
     private static final int LINEAGE = 4;
     private static final int MERGES = 5;
+    private static final int IMPORTED_FILES = 6;
 
     private RootSections() {}
 
@@ -33,10 +38,12 @@ final class RootSections {
                 LINEAGE,
                 state.lineage.encode(),
                 MERGES,
-                encodeField(state.merges));
+                encodeField(state.merges),
+                IMPORTED_FILES,
+                encodeField(collectImportChunkIds(state)));
     }
 
-    static void decodeSection(int tag, ByteString section, MetadataState state) {
+    static void decodeSection(int tag, ByteString section, MetadataState state, Map<BlobId, Blob> blobs) {
         BinaryReader in = new BinaryReader(section);
         switch (tag) {
             case FEATURE_LEVEL -> new ExtensionEditor(state).raiseFeatureLevel(in.readInt());
@@ -46,8 +53,19 @@ final class RootSections {
                         .forEach((objectId, extensions) -> restoreExtensions(state, objectId, extensions));
             case LINEAGE -> state.lineage = Lineage.decode(section);
             case MERGES -> state.merges = TreePMap.from(in.readMap(in::readLong, () -> in.readList(in::readMerge)));
+            case IMPORTED_FILES ->
+                state.importedFiles = TreePMap.from(in.readMap(
+                        in::readInt,
+                        () -> new ImportedFiles(in.readList(() -> Blob.requireBlob(blobs, in.readBlobId())))));
             default -> {}
         }
+    }
+
+    private static Map<Integer, List<BlobId>> collectImportChunkIds(MetadataState state) {
+        Map<Integer, List<BlobId>> idsByTableId = new TreeMap<>();
+        state.importedFiles.forEach((tableId, files) -> idsByTableId.put(
+                tableId, files.chunks().stream().map(Blob::getId).toList()));
+        return idsByTableId;
     }
 
     /** Covers roles and views. The extensions of a table are in its definition blob. */

@@ -98,7 +98,7 @@ public final class StateCodec {
         state.labels = state.labels.withChunks(in.readList(nextBlob));
         if (!in.isAtEnd()) {
             in.readMap(in::readInt, in::readBytes)
-                    .forEach((tag, section) -> RootSections.decodeSection(tag, section, state));
+                    .forEach((tag, section) -> RootSections.decodeSection(tag, section, state, blobs));
         }
         return state;
     }

@@ -31,16 +31,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** One worker's part of IMPORT FILES: listing its tree, then linking and inspecting the files that it is told to. */
 public final class ImportServer {
     private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
+
+    private static final int TAIL_BYTES = 16 << 10;
 
     private record InspectionKey(Inode inode, WriteLayout layout, List<String> excludedNames) {}
 
@@ -85,8 +89,8 @@ public final class ImportServer {
     public void registerHandlers(Executor blockingExecutor) {
         peers.transport().registerHandler(Peers.LIST_IMPORT_MESSAGE, message -> {
             ListImportRequest request = message.parsePayload(ListImportRequest.parser());
-            message.respondWhenComplete(CompletableFuture.supplyAsync(
-                    () -> listFiles(request.getPath(), message.getConnection()), blockingExecutor));
+            message.respondWhenComplete(
+                    CompletableFuture.supplyAsync(() -> listFiles(request, message.getConnection()), blockingExecutor));
         });
         peers.transport().registerHandler(Peers.LINK_IMPORT_MESSAGE, message -> {
             LinkImportRequest request = message.parsePayload(LinkImportRequest.parser());
@@ -100,7 +104,8 @@ public final class ImportServer {
         });
     }
 
-    private ListImportResponse listFiles(String relativePath, Connection client) {
+    private ListImportResponse listFiles(ListImportRequest request, Connection client) {
+        String relativePath = request.getPath();
         try {
             movedSources.awaitSettledTree(relativePath);
             Path requested = importDirectory.resolve(relativePath);
@@ -113,19 +118,28 @@ public final class ImportServer {
                 throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "it leads out of the import directory");
             }
             List<String> warnings = new ArrayList<>();
+            Function<SourceFile, String> pathFormatter = file ->
+                    Path.of(relativePath).resolve(root.relativize(file.path())).toString();
+            Set<String> selectedPaths = new HashSet<>(request.getSelectedPathsList());
             List<SourceFile> files =
-                    Futures.awaitResult(CompletableFuture.supplyAsync(() -> listTree(root, warnings), fileExecutor));
+                    Futures.awaitResult(CompletableFuture.supplyAsync(() -> listTree(root, warnings), fileExecutor))
+                            .stream()
+                            .filter(file ->
+                                    selectedPaths.isEmpty() || selectedPaths.contains(pathFormatter.apply(file)))
+                            .toList();
             ImportEntry[] entries = new ImportEntry[files.size()];
             runInParallel(
                     files,
                     client,
                     (file, index) -> entries[index] = ImportEntry.newBuilder()
-                            .setPath(Path.of(relativePath)
-                                    .resolve(root.relativize(file.path()))
-                                    .toString())
+                            .setPath(pathFormatter.apply(file))
                             .setSizeBytes(file.attributes().size())
-                            .setChecksum(getChecksums(file.path(), new Inode(file.attributes()))
-                                    .fileChecksum())
+                            .setChecksum(
+                                    request.getSkipsChecksums()
+                                            ? 0
+                                            : getChecksums(file.path(), new Inode(file.attributes()))
+                                                    .fileChecksum())
+                            .setTailChecksum(computeTailChecksum(file.path()))
                             .build());
             return ListImportResponse.newBuilder()
                     .setPathExists(true)
@@ -134,6 +148,15 @@ public final class ImportServer {
                     .build();
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(relativePath, e);
+        }
+    }
+
+    /** The end of a Parquet footer has the sizes, offsets and bounds of the last columns, so it changes with the rows. */
+    private static int computeTailChecksum(Path path) throws IOException {
+        try (ChannelInput input = new ChannelInput(path)) {
+            byte[] tail = new byte[(int) Math.min(TAIL_BYTES, input.getSizeBytes())];
+            input.readBytes(input.getSizeBytes() - tail.length, tail, tail.length);
+            return BlockChecksums.computeChecksum(tail, 0, tail.length);
         }
     }
 

@@ -1,23 +1,19 @@
 package io.nyala.storage.external;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
-import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.FileIds;
-import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.TableMetadata;
-import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.WriteStatistics;
 import io.nyala.storage.ImportOptions;
+import io.nyala.storage.ImportResult;
 import io.nyala.storage.StorageErrors;
 import io.nyala.storage.external.PartitionPath.ValueParser;
 import io.nyala.storage.local.FileIdentity;
@@ -27,7 +23,6 @@ import io.nyala.storage.proto.ImportLink;
 import io.nyala.storage.proto.InspectedFile;
 import io.nyala.storage.proto.LinkImportRequest;
 import io.nyala.storage.proto.LinkImportResponse;
-import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
 import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.FileReplicator;
@@ -36,18 +31,14 @@ import io.nyala.storage.transfer.ReplicaPlacement;
 import io.nyala.storage.write.WriteLayout;
 import io.nyala.vector.ValueCodec;
 import io.nyala.vector.Values;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -56,9 +47,6 @@ import java.util.stream.Gatherers;
  * of them inspects it; other workers copy the files that have too few holders.
  */
 public final class TableImport {
-    /** Reading a large tree takes long. The connection's own watch detects a worker that has stopped. */
-    private static final Duration REQUEST_TIMEOUT = Duration.ofDays(2);
-
     private static final int COPY_BATCH_FILE_COUNT = 64;
     private static final int MAX_CONCURRENT_BATCHES = 64;
 
@@ -88,20 +76,19 @@ public final class TableImport {
     }
 
     /** Blocks until every file is durable on enough workers. */
-    public Change.AddFiles importFiles(ImportOptions options) {
-        String path = normalizePath(options.path());
-        Map<String, ListImportResponse> listings = listFiles(path);
+    public ImportResult importFiles(ImportOptions options) {
+        TreeListing listing = TreeListing.listImportedFiles(peers, options);
+        String path = listing.path();
         ColumnCoverage coverage = options.coverage();
-        listings.values().forEach(listing -> listing.getWarningsList().forEach(coverage.warningSink()));
-        List<Candidate> candidates = mergeListings(path, listings);
+        List<Candidate> candidates = mergeListings(listing.responsesByWorker());
         List<Map<Column, Object>> pathValues = candidates.stream()
                 .map(candidate -> parsePathValues(path, candidate.entry.getPath(), coverage))
                 .toList();
         Map<String, LinkImportRequest> requests = createLinkRequests(candidates, options);
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;
-        for (LinkImportResponse response : sendRequests(
-                        Peers.LINK_IMPORT_MESSAGE, requests, LinkImportResponse.parser())
+        for (LinkImportResponse response : ImportRequests.sendRequests(
+                        peers, Peers.LINK_IMPORT_MESSAGE, requests, LinkImportResponse.parser())
                 .values()) {
             response.getWarningsList().forEach(coverage.warningSink());
             statistics = statistics.mergeStatistics(FileCodec.decodeStatistics(response.getStatistics()));
@@ -125,9 +112,19 @@ public final class TableImport {
         }
         List<NewFile> replicatedFiles = addMissingReplicas(files);
         if (options.isMove() && !files.isEmpty()) {
-            takeSources(path, listings);
+            takeSources(path, listing.responsesByWorker());
         }
-        return new Change.AddFiles(table.getId(), replicatedFiles, statistics);
+        Change.AddFiles addition = new Change.AddFiles(table.getId(), replicatedFiles, statistics);
+        boolean isNewOnly = options.skippedFiles() != null;
+        // No later listing finds a source that was taken from every worker.
+        if (candidates.isEmpty() || (options.isMove() && !isNewOnly && !listing.hasSkippedWorker())) {
+            return new ImportResult(addition, null);
+        }
+        List<ImportedFiles.Entry> sources = candidates.stream()
+                .map(candidate -> TreeListing.identifyFile(candidate.entry))
+                .toList();
+        return new ImportResult(
+                addition, new Change.RecordImport(table.getId(), ImportedFiles.encodeEntries(sources), isNewOnly));
     }
 
     private void takeSources(String path, Map<String, ListImportResponse> listings) {
@@ -143,42 +140,14 @@ public final class TableImport {
                                 .build());
             }
         });
-        sendRequests(Peers.TAKE_SOURCES_MESSAGE, requests, Acknowledgement.parser());
+        ImportRequests.sendRequests(peers, Peers.TAKE_SOURCES_MESSAGE, requests, Acknowledgement.parser());
     }
 
-    private static String normalizePath(String text) {
-        Path path = text.indexOf(0) < 0 ? Path.of(text).normalize() : null;
-        if (path == null || path.isAbsolute() || path.startsWith("..")) {
-            throw new NyalaException(
-                            SqlState.INSUFFICIENT_PRIVILEGE, "path \"" + text + "\" is outside the import directory")
-                    .withHint("Give a path relative to each worker's import directory, without \"..\".");
-        }
-        return path.toString();
-    }
-
-    private Map<String, ListImportResponse> listFiles(String path) {
-        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
-        Map<String, ListImportRequest> requests = new TreeMap<>();
-        ListImportRequest request = ListImportRequest.newBuilder().setPath(path).build();
-        for (WorkerInfo worker : peers.membership().getView().getWorkers()) {
-            if (snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED) {
-                requests.put(worker.name(), request);
-            }
-        }
-        return sendRequests(Peers.LIST_IMPORT_MESSAGE, requests, ListImportResponse.parser());
-    }
-
-    private List<Candidate> mergeListings(String path, Map<String, ListImportResponse> responses) {
+    private List<Candidate> mergeListings(Map<String, ListImportResponse> responses) {
         Map<String, Candidate> candidates = new TreeMap<>();
         responses.forEach((workerName, response) ->
                 response.getEntriesList().forEach(entry -> addHolder(candidates, entry, workerName)));
-        if (candidates.isEmpty()) {
-            boolean pathExists = responses.values().stream().anyMatch(ListImportResponse::getPathExists);
-            throw new NyalaException(
-                    SqlState.UNDEFINED_FILE,
-                    "path \"%s\" %s in the import directory of any worker"
-                            .formatted(path, pathExists ? "has no data files" : "does not exist"));
-        }
+
         return limitHolders(List.copyOf(candidates.values()), responses.keySet());
     }
 
@@ -320,33 +289,5 @@ public final class TableImport {
                         file.columnMapping(),
                         file.partitionValues()))
                 .toList();
-    }
-
-    /** Sends all requests at once, and fails as soon as one of them does. */
-    private <T> Map<String, T> sendRequests(
-            int messageType, Map<String, ? extends MessageLite> requests, Parser<T> responseParser) {
-        Map<String, CompletableFuture<T>> futures = new LinkedHashMap<>();
-        CompletableFuture<?> outcome = new CompletableFuture<>();
-        requests.forEach((workerName, request) -> futures.put(
-                workerName,
-                peers.sendRequest(workerName, messageType, request, responseParser, REQUEST_TIMEOUT)
-                        .whenComplete((_, error) -> {
-                            if (error != null) {
-                                outcome.completeExceptionally(addWorkerName(workerName, NyalaException.from(error)));
-                            }
-                        })));
-        CompletableFuture<?> all = CompletableFuture.allOf(futures.values().toArray(CompletableFuture[]::new));
-        all.thenRun(() -> outcome.complete(null));
-        Futures.awaitResult(outcome);
-        Map<String, T> responses = new LinkedHashMap<>();
-        futures.forEach((workerName, future) -> responses.put(workerName, future.resultNow()));
-        return responses;
-    }
-
-    private static NyalaException addWorkerName(String workerName, NyalaException error) {
-        boolean isUnreachable = error.getSqlState() == SqlState.CONNECTION_FAILURE;
-        return new NyalaException(
-                        error.getSqlState(), "import failed on worker " + workerName + ": " + error.getMessage(), error)
-                .withHint(isUnreachable ? "Every worker must be running for an import." : error.getHint());
     }
 }

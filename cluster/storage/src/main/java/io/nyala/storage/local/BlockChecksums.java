@@ -37,7 +37,7 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
         return new BlockChecksums(sizeBytes, (int) fileChecksum.getValue(), blockChecksums);
     }
 
-    static int computeChecksum(byte[] bytes, int start, int length) {
+    public static int computeChecksum(byte[] bytes, int start, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, start, length);
         return (int) checksum.getValue();

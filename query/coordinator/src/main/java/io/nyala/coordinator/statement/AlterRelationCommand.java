@@ -3,24 +3,18 @@ package io.nyala.coordinator.statement;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.client.Notice;
-import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
-import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
-import io.nyala.storage.ImportOptions;
-import io.nyala.storage.external.ColumnCoverage;
 import java.util.List;
 
 /** ALTER TABLE and ALTER VIEW. Each action sees the effect of the earlier ones. */
@@ -87,7 +81,8 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
                 context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
             case AlterAction.DropPartition drop ->
                 PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
-            case AlterAction.ImportFiles files -> importFiles(context, CatalogView.toTable(relation), files);
+            case AlterAction.ImportFiles files ->
+                new FileImport(context, files).importFiles(CatalogView.toTable(relation));
         }
     }
 
@@ -105,35 +100,5 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
             context.addChange(
                     new Change.AddColumn(table.getId(), column.id(), column.name(), column.type(), column.notNull()));
         }
-    }
-
-    private static void importFiles(StatementContext context, TableMetadata table, AlterAction.ImportFiles action) {
-        // The import directory is shared by all tables, so owning one table must not give access to it.
-        context.getScope().catalog().checkSuperuser("import files");
-        for (String name : action.options().keySet()) {
-            if (!name.equals(ColumnCoverage.OPTION_NAME)) {
-                throw new NyalaException(SqlState.SYNTAX_ERROR, "option \"" + name + "\" not recognized");
-            }
-        }
-        Services services = context.getSession().getServices();
-        long writeId = context.getSession().getCatalogCalls().beginWrite();
-        context.getTransaction().addWrite(writeId);
-        LoadWarnings warnings = new LoadWarnings();
-        ImportOptions options = new ImportOptions(
-                action.path(),
-                action.isMove(),
-                ColumnCoverage.parseOption(action.options().get(ColumnCoverage.OPTION_NAME), warnings::addWarning));
-        Change.AddFiles files =
-                context.awaitResult(services.fileStore().importFiles(table, options, writeId, ExactText::parseValue));
-        warnings.sendWarnings(context.getSession());
-        context.getTransaction().labelWrite(table);
-        context.addChange(files);
-        long rowCount = context.getTransaction()
-                .getReportedRowCount(
-                        context.getScope().getSnapshot(),
-                        files.files().stream().mapToLong(NewFile::rowCount).sum());
-        context.getSession()
-                .sendNotice(Notice.ofInformation("imported %d files with %d rows"
-                        .formatted(rowCount == 0 ? 0 : files.files().size(), rowCount)));
     }
 }

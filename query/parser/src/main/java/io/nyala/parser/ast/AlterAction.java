@@ -31,5 +31,6 @@ public sealed interface AlterAction {
     record DropPartition(List<PartitionFilter> filters, boolean ifExists) implements AlterAction {}
 
     /** @param isMove whether the import takes the sources away */
-    record ImportFiles(String path, Map<String, String> options, boolean isMove) implements AlterAction {}
+    record ImportFiles(String path, Map<String, String> options, boolean isMove, boolean isNewOnly)
+            implements AlterAction {}
 }

@@ -11,9 +11,11 @@ import io.nyala.vector.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +98,36 @@ class ImportFilesTest extends ClientTestBase {
                 }
             });
         }
+    }
+
+    @Test
+    void importNewFilesTakesEachFileOnce() throws Exception {
+        String importNew = "ALTER TABLE readings IMPORT NEW FILES FROM '" + schemaName + "/t'";
+        writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 1);
+        execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/./t/day=2026-01-01'");
+        writeFile(getPath(1, "t/day=2026-01-02/site=a/0.parquet"), "id,note", ID_AND_NOTE, createRow(2L, "a"));
+        execute("BEGIN", importNew, "ROLLBACK", "BEGIN", importNew, importNew, "COMMIT");
+        assertThat(query("SELECT id FROM readings ORDER BY id")).containsExactly("1", "2");
+
+        execute(
+                "ALTER TABLE readings DROP PARTITION (day = '2026-01-01')",
+                "ALTER TABLE readings RENAME TO r",
+                "ALTER TABLE r RENAME TO readings",
+                importNew);
+        assertThat(query("SELECT id FROM readings")).containsExactly("2");
+
+        writeOnEveryWorker("t/day=2026-01-03/site=a/0.parquet", 3);
+        try (Connection other = openConnection(1, Map.of())) {
+            execute("BEGIN", importNew);
+            query(other, importNew);
+            assertFails("COMMIT", "40001");
+        }
+        assertThat(query("SELECT id FROM readings ORDER BY id")).containsExactly("2", "3");
+
+        writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 4);
+        assertFails(importNew, "55000").hasMessageContaining("has changed since it was imported");
+        execute(importNew + " MOVE", importNew + " MOVE");
+        assertThat(query("SELECT id FROM readings ORDER BY id")).containsExactly("2", "3", "4");
     }
 
     @Test

@@ -7,9 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.cli.NyalaCommand;
 import io.nyala.common.FileTrees;
+import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.testing.harness.LocalCluster;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -145,6 +151,43 @@ class ReplicaLifecycleTest {
             cluster.nodes().startNodes(lastName);
             cluster.waitUntilEveryFileHasLiveReplicas(3);
             assertThat(cluster.query(SUM_QUERY)).isEqualTo(expectedSums);
+
+            // A worker that has lost its metadata has missed the deletion records.
+            cluster.nodes().killNodes(lastName);
+            FileTrees.deleteTree(cluster.nodes().getDataDirectory(lastName).resolve("metadata"));
+            cluster.query("ALTER TABLE shipments DROP PARTITION (depot = 0)");
+            cluster.waitUntilDiskMatchesMetadata(cluster.getName(0));
+            cluster.nodes().startNodes(lastName);
+            cluster.waitUntilDiskMatchesMetadata(lastName);
+        }
+    }
+
+    @Test
+    void importGoesOnWithoutAStoppedWorkerAndAddsItsFilesLater() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of());
+                Connection connection = cluster.nodes().openConnection(0);
+                Statement statement = connection.createStatement()) {
+            String stoppedName = cluster.getName(2);
+            writeSource(cluster, 0, 1);
+            writeSource(cluster, 2, 1);
+            writeSource(cluster, 2, 10);
+            statement.execute("CREATE TABLE t (id bigint)");
+            cluster.nodes().killNodes(stoppedName);
+            waitUntil(
+                    "the stopped worker is dead",
+                    () -> !cluster.query("SELECT 1 FROM system.nodes WHERE state = 'dead'")
+                            .isEmpty());
+            assertThatThrownBy(() -> statement.execute("ALTER TABLE t IMPORT FILES FROM 'tree'"))
+                    .hasMessageContaining("SKIP_STOPPED_WORKERS");
+
+            statement.execute("ALTER TABLE t IMPORT FILES FROM 'tree' (SKIP_STOPPED_WORKERS) MOVE");
+            assertThat(statement.getWarnings().getMessage()).contains(stoppedName);
+            assertThat(cluster.query("SELECT sum(id) FROM t")).containsExactly("1");
+
+            cluster.nodes().stopNodes(cluster.getName(1), "catalog-1");
+            cluster.nodes().startAllNodes();
+            cluster.query(2, "ALTER TABLE t IMPORT NEW FILES FROM 'tree'");
+            assertThat(cluster.query("SELECT sum(id) FROM t")).containsExactly("11");
         }
     }
 
@@ -202,6 +245,16 @@ class ReplicaLifecycleTest {
                     .hasMessageContaining("is full");
             assertThat(cluster.query("SELECT count(*) FROM shipments")).containsExactly("0");
             cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
+        }
+    }
+
+    private static void writeSource(StorageCluster cluster, int workerIndex, long id) throws IOException {
+        Path tree = Files.createDirectories(
+                cluster.nodes().getImportDirectory(cluster.getName(workerIndex)).resolve("tree"));
+        List<DataType> types = List.of(DataType.BIGINT);
+        try (BatchFileWriter writer = new BatchFileWriter(tree.resolve(id + ".parquet"), List.of("id"), types)) {
+            writer.writeBatch(Batch.fromRows(types, List.of(List.<Object>of(id))));
+            writer.finishFile();
         }
     }
 

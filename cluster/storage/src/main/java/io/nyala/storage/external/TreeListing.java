@@ -1,0 +1,144 @@
+package io.nyala.storage.external;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.ImportedFiles;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.storage.ImportOptions;
+import io.nyala.storage.proto.ImportEntry;
+import io.nyala.storage.proto.ListImportRequest;
+import io.nyala.storage.proto.ListImportResponse;
+import io.nyala.storage.transfer.Peers;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The files that the workers have under one path of their import directories. Its methods block.
+ *
+ * @param path normalized
+ * @param hasSkippedWorker whether a dead worker may have further files, or further replicas of these
+ */
+record TreeListing(String path, Map<String, ListImportResponse> responsesByWorker, boolean hasSkippedWorker) {
+    /** Throws if the tree has no files, unless options ask for new ones and the path exists. */
+    static TreeListing listTree(Peers peers, ImportOptions options, ListImportRequest.Builder request) {
+        String path = normalizePath(options.path());
+        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        Map<String, ListImportRequest> requests = new TreeMap<>();
+        List<String> skippedNames = new ArrayList<>();
+        for (WorkerInfo worker : peers.membership().getView().getWorkers()) {
+            if (snapshot.getWorkerLifecycle(worker.name()) == WorkerLifecycle.REMOVED) {
+                continue;
+            }
+            if (options.skipsStoppedWorkers() && worker.state() == WorkerState.DEAD) {
+                skippedNames.add(worker.name());
+            } else {
+                requests.put(worker.name(), request.setPath(path).build());
+            }
+        }
+        TreeListing listing = new TreeListing(path, requestListings(peers, requests), !skippedNames.isEmpty());
+        if (listing.hasSkippedWorker) {
+            options.coverage()
+                    .warningSink()
+                    .accept("files that only the stopped workers " + skippedNames
+                            + " have are not imported; run IMPORT NEW FILES when they are back");
+        }
+        listing.responsesByWorker
+                .values()
+                .forEach(response ->
+                        response.getWarningsList().forEach(options.coverage().warningSink()));
+        boolean pathExists = listing.responsesByWorker.values().stream().anyMatch(ListImportResponse::getPathExists);
+        if (listing.streamEntries().findAny().isEmpty() && !(pathExists && options.skippedFiles() != null)) {
+            throw new NyalaException(
+                    SqlState.UNDEFINED_FILE,
+                    "path \"%s\" %s in the import directory of any running worker"
+                            .formatted(path, pathExists ? "has no data files" : "does not exist"));
+        }
+        return listing;
+    }
+
+    /** Lists, with their checksums, the files that an import with options adds. Files that it skips are not read. */
+    static TreeListing listImportedFiles(Peers peers, ImportOptions options) {
+        ImportedFiles skippedFiles = options.skippedFiles();
+        TreeListing listing =
+                listTree(peers, options, ListImportRequest.newBuilder().setSkipsChecksums(skippedFiles != null));
+        return skippedFiles == null ? listing : listing.selectNewFiles(peers, skippedFiles, options.isMove());
+    }
+
+    static ImportedFiles.Entry identifyFile(ImportEntry entry) {
+        return ImportedFiles.Entry.of(
+                entry.getPath(),
+                entry.getSizeBytes() << Integer.SIZE | Integer.toUnsignedLong(entry.getTailChecksum()));
+    }
+
+    /** Returns a file once for each worker that has it. */
+    Stream<ImportEntry> streamEntries() {
+        return responsesByWorker.values().stream().flatMap(response -> response.getEntriesList().stream());
+    }
+
+    /** @param isMove whether sources leave the tree, so that other content at a known path is a new file */
+    private TreeListing selectNewFiles(Peers peers, ImportedFiles importedFiles, boolean isMove) {
+        Set<ImportedFiles.Entry> newEntries =
+                streamEntries().map(TreeListing::identifyFile).collect(Collectors.toCollection(HashSet::new));
+        LongSet knownPathHashes = new LongOpenHashSet();
+        importedFiles.streamEntries().forEach(entry -> {
+            newEntries.remove(entry);
+            knownPathHashes.add(entry.pathHash());
+        });
+        Map<String, ListImportRequest> requests = new TreeMap<>();
+        responsesByWorker.forEach((workerName, response) -> {
+            ListImportRequest.Builder request = ListImportRequest.newBuilder().setPath(path);
+            for (ImportEntry file : response.getEntriesList()) {
+                ImportedFiles.Entry entry = identifyFile(file);
+                if (newEntries.contains(entry)) {
+                    if (!isMove && knownPathHashes.contains(entry.pathHash())) {
+                        throw createChangedError(file.getPath(), workerName);
+                    }
+                    request.addSelectedPaths(file.getPath());
+                }
+            }
+            if (request.getSelectedPathsCount() > 0) {
+                requests.put(workerName, request.build());
+            }
+        });
+        Map<String, ListImportResponse> responses = new TreeMap<>(requestListings(peers, requests));
+        responsesByWorker
+                .keySet()
+                .forEach(name -> responses.putIfAbsent(name, ListImportResponse.getDefaultInstance()));
+        return new TreeListing(path, responses, hasSkippedWorker);
+    }
+
+    private static Map<String, ListImportResponse> requestListings(
+            Peers peers, Map<String, ListImportRequest> requests) {
+        return ImportRequests.sendRequests(peers, Peers.LIST_IMPORT_MESSAGE, requests, ListImportResponse.parser());
+    }
+
+    private static NyalaException createChangedError(String filePath, String workerName) {
+        return new NyalaException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "file \"%s\" on worker %s has changed since it was imported".formatted(filePath, workerName))
+                .withHint(
+                        "To add its rows to those that the table has from it, name the file itself in IMPORT FILES. Otherwise take it out of the tree.");
+    }
+
+    private static String normalizePath(String text) {
+        Path path = text.indexOf(0) < 0 ? Path.of(text).normalize() : null;
+        if (path == null || path.isAbsolute() || path.startsWith("..")) {
+            throw new NyalaException(
+                            SqlState.INSUFFICIENT_PRIVILEGE, "path \"" + text + "\" is outside the import directory")
+                    .withHint("Give a path relative to each worker's import directory, without \"..\".");
+        }
+        return path.toString();
+    }
+}
