@@ -1,13 +1,40 @@
 package io.nyala.plan;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.EvaluationMonitor;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.vector.DataType;
 
-/** Issues the column ids of one statement. Confined to the planning thread. */
+/**
+ * Issues the column ids of one statement. Confined to the planning thread. Whatever enlarges a plan allocates columns, so
+ * this is also where a growing plan is cancelled or refused.
+ */
 public final class ColumnAllocator {
+    private static final int MAX_COLUMN_COUNT = 2_000_000;
+    private static final int CANCELLATION_CHECK_INTERVAL = 64;
+
+    private final EvaluationMonitor monitor;
     private int nextId;
 
+    /** For a statement that cannot be cancelled. */
+    public ColumnAllocator() {
+        this(EvaluationMonitor.DETACHED);
+    }
+
+    public ColumnAllocator(EvaluationMonitor monitor) {
+        this.monitor = monitor;
+    }
+
     public Column allocateColumn(String name, DataType type) {
+        if (nextId % CANCELLATION_CHECK_INTERVAL == 0) {
+            monitor.checkCancellation();
+        }
+        if (nextId == MAX_COLUMN_COUNT) {
+            throw new NyalaException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "the plan of the statement exceeds the limit of " + MAX_COLUMN_COUNT + " columns in all operators");
+        }
         return new Column(nextId++, name, type);
     }
 }

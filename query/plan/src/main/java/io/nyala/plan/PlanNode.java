@@ -3,6 +3,7 @@ package io.nyala.plan;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,8 @@ public sealed interface PlanNode {
     /**
      * Builds a hash table of right and probes it with left. A pair matches if all keys are equal and condition is
      * true. The analyzer leaves keys empty.
+     *
+     * @param outputs derived from the other components. Deriving it at each use would be cubic in a chain of joins
      */
     record Join(
             JoinKind kind,
@@ -149,8 +152,19 @@ public sealed interface PlanNode {
             PlanNode right,
             List<JoinKey> keys,
             Expression condition,
-            @Nullable Column mark)
+            @Nullable Column mark,
+            List<Column> outputs)
             implements PlanNode {
+        public Join(
+                JoinKind kind,
+                PlanNode left,
+                PlanNode right,
+                List<JoinKey> keys,
+                Expression condition,
+                @Nullable Column mark) {
+            this(kind, left, right, keys, condition, mark, getJoinColumns(kind, left, right, mark));
+        }
+
         @Override
         public List<PlanNode> getInputs() {
             return List.of(left, right);
@@ -158,7 +172,7 @@ public sealed interface PlanNode {
 
         @Override
         public List<Column> getOutputColumns() {
-            return getJoinColumns(kind, left, right, mark);
+            return outputs;
         }
     }
 
@@ -175,7 +189,14 @@ public sealed interface PlanNode {
             PlanNode left,
             PlanNode right,
             Expression condition,
-            @Nullable Column mark) implements PlanNode {
+            @Nullable Column mark,
+            List<Column> outputs)
+            implements PlanNode {
+        public DependentJoin(
+                JoinKind kind, PlanNode left, PlanNode right, Expression condition, @Nullable Column mark) {
+            this(kind, left, right, condition, mark, getJoinColumns(kind, left, right, mark));
+        }
+
         @Override
         public List<PlanNode> getInputs() {
             return List.of(left, right);
@@ -183,7 +204,7 @@ public sealed interface PlanNode {
 
         @Override
         public List<Column> getOutputColumns() {
-            return getJoinColumns(kind, left, right, mark);
+            return outputs;
         }
     }
 
@@ -299,7 +320,7 @@ public sealed interface PlanNode {
         if (kind.emitsRightColumns()) {
             columns.addAll(right.getOutputColumns());
         }
-        return appendColumn(columns, mark);
+        return Collections.unmodifiableList(appendColumn(columns, mark));
     }
 
     private static List<Column> appendColumn(List<Column> columns, @Nullable Column column) {

@@ -331,7 +331,7 @@ public final class StatementContext {
                 session.getStatementMicros(),
                 catalog,
                 new StatementMonitor(session.getCancellation()));
-        ColumnAllocator allocator = new ColumnAllocator();
+        ColumnAllocator allocator = new ColumnAllocator(evaluationContext.monitor());
         Analyzer analyzer = new Analyzer(new AnalysisContext(
                 catalog.getSnapshot(),
                 catalog.getSearchPath(),

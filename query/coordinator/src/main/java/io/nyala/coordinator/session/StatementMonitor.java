@@ -2,15 +2,30 @@ package io.nyala.coordinator.session;
 
 import io.nyala.function.EvaluationMonitor;
 
-/** Stops the expressions that a session's own thread evaluates, such as those of INSERT ... VALUES, on cancellation. */
-record StatementMonitor(Cancellation cancellation) implements EvaluationMonitor {
+/** Stops the work of a session's own thread on cancellation: planning, and expressions such as those of INSERT ... VALUES. */
+final class StatementMonitor implements EvaluationMonitor {
+    /** Virtual threads are not preempted, so long work yields its carrier thread to other sessions. */
+    private static final long TIME_SLICE_NANOS = 2_000_000;
+
+    private final Cancellation cancellation;
+    private volatile long sliceStartNanos = System.nanoTime();
+
+    StatementMonitor(Cancellation cancellation) {
+        this.cancellation = cancellation;
+    }
+
     @Override
     public void resizeReservation(long oldBytes, long newBytes) {
         DETACHED.resizeReservation(oldBytes, newBytes);
     }
 
     @Override
+    @SuppressWarnings("ThreadPriorityCheck")
     public void checkCancellation() {
         cancellation.checkNotCancelled();
+        if (System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
+            Thread.yield();
+            sliceStartNanos = System.nanoTime();
+        }
     }
 }

@@ -6,6 +6,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.TableStatistics;
+import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.tree.Plans;
@@ -53,12 +54,15 @@ public final class CardinalityEstimator {
     /** Each instance of a RankFilter passes the best rows so far, not only the best overall. */
     private static final double RANK_FILTER_EXCESS = 10;
 
+    private final PlanningContext context;
     private final PartitionPruner pruner;
     private final SharedPlans sharedPlans;
     private final CostModel costModel;
     private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
 
-    public CardinalityEstimator(PartitionPruner pruner, SharedPlans sharedPlans, CostModel costModel) {
+    public CardinalityEstimator(
+            PlanningContext context, PartitionPruner pruner, SharedPlans sharedPlans, CostModel costModel) {
+        this.context = context;
         this.costModel = costModel;
         this.pruner = pruner;
         this.sharedPlans = sharedPlans;
@@ -72,6 +76,7 @@ public final class CardinalityEstimator {
     public Estimate estimateNode(PlanNode node) {
         Estimate estimate = estimates.get(node);
         if (estimate == null) {
+            context.checkCancellation();
             ColumnEstimates columns = new ColumnEstimates();
             double rowCount = estimateRowCount(node, columns);
             double rowBytes = Estimate.estimateRowBytes(node.getOutputColumns());
@@ -209,9 +214,9 @@ public final class CardinalityEstimator {
     private double estimateExpandedGroups(Expand expand, List<Column> keys) {
         Estimate input = estimateNode(expand.input());
         double groupCount = 0;
+        List<Integer> keyIndexes = Plans.mapList(keys, expand.outputs()::indexOf);
         for (List<Expression> projection : expand.projections()) {
-            List<Expression> values =
-                    Plans.mapList(keys, key -> projection.get(expand.outputs().indexOf(key)));
+            List<Expression> values = Plans.mapList(keyIndexes, projection::get);
             groupCount += input.columns().estimateGroupCount(values, input.rowCount());
         }
         return groupCount;

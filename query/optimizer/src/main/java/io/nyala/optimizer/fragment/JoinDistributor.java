@@ -9,7 +9,6 @@ import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.state.Replication;
-import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
@@ -52,7 +51,7 @@ final class JoinDistributor {
                 fragmenter.isSmall(build.getTotalBytes() + (left.isOnCoordinator() ? 0 : probe.getTotalBytes()), left);
         boolean canBroadcast = Plans.isLeftDriven(join.kind()) && !left.isOnCoordinator();
         if (FunctionRegistry.requiresCoordinator(join.condition())
-                || PlanProperties.readsWorkTable(join)
+                || state.readsWorkTable(join)
                 || (!canBroadcast && (keys.isEmpty() || isSmall))) {
             return joinOnCoordinator(join, left);
         }

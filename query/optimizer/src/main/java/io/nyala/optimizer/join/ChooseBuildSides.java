@@ -4,7 +4,6 @@ import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.state.Replication;
 import io.nyala.optimizer.tree.OptimizerRule;
-import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
@@ -29,9 +28,9 @@ public final class ChooseBuildSides implements OptimizerRule {
 
     private boolean shouldSwap(Join join) {
         Join swapped = Plans.swapInputs(join);
-        if (PlanProperties.readsWorkTable(join)) {
+        if (state.readsWorkTable(join)) {
             // The executor builds the table of an invariant input once for all iterations.
-            return !PlanProperties.readsWorkTable(join.left()) && Plans.isLeftDriven(swapped.kind());
+            return !state.readsWorkTable(join.left()) && Plans.isLeftDriven(swapped.kind());
         }
         return estimateCost(swapped) < estimateCost(join);
     }

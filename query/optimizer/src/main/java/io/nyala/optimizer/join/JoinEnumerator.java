@@ -15,7 +15,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,7 @@ final class JoinEnumerator {
     private final CostModel costModel;
     private final ColumnEstimates columns = new ColumnEstimates();
     private final JoinGraph graph;
+    private int pairCount;
 
     /** A join tree over inputSet; left and right are null for a single input. */
     private record Candidate(
@@ -48,6 +53,9 @@ final class JoinEnumerator {
             return right != null && left != null && right.keyNeighbors.intersects(left.inputSet);
         }
     }
+
+    /** @param sequence breaks ties, in order of creation */
+    private record Pair(Candidate join, boolean hasKeys, int sequence) {}
 
     JoinEnumerator(JoinTreeFlattener tree, CardinalityEstimator estimator, CostModel costModel) {
         this.inputs = tree.inputs;
@@ -74,26 +82,30 @@ final class JoinEnumerator {
     }
 
     private void reduceGreedily(List<Candidate> candidates) {
-        List<Candidate> pairs = new ArrayList<>();
+        Queue<Pair> pairs = new PriorityQueue<>(Comparator.comparing((Pair pair) -> !pair.hasKeys)
+                .thenComparingDouble(pair -> pair.join.estimate.rowCount())
+                .thenComparingInt(Pair::sequence));
         for (int index = 0; index < candidates.size(); index++) {
             addPairs(candidates.get(index), candidates.subList(0, index), pairs);
         }
-        Comparator<Candidate> preference = Comparator.comparing((Candidate pair) -> !pair.hasKeys())
-                .thenComparingDouble(pair -> pair.estimate.rowCount());
+        Set<Candidate> joined = Collections.newSetFromMap(new IdentityHashMap<>());
         while (candidates.size() > MAX_EXACT_COUNT) {
-            Candidate best = Collections.min(pairs, preference);
-            candidates.removeIf(candidate -> candidate.inputSet.intersects(best.inputSet));
-            pairs.removeIf(pair -> pair.inputSet.intersects(best.inputSet));
-            addPairs(best, candidates, pairs);
-            candidates.add(best);
+            Candidate best = pairs.remove().join;
+            if (!joined.contains(best.left) && !joined.contains(best.right)) {
+                joined.add(requireNonNull(best.left));
+                joined.add(requireNonNull(best.right));
+                candidates.removeIf(joined::contains);
+                addPairs(best, candidates, pairs);
+                candidates.add(best);
+            }
         }
     }
 
-    private void addPairs(Candidate candidate, List<Candidate> others, List<Candidate> pairs) {
+    private void addPairs(Candidate candidate, List<Candidate> others, Queue<Pair> pairs) {
         for (Candidate other : others) {
-            Candidate pair = joinCandidates(candidate, other, null);
-            if (pair != null) {
-                pairs.add(pair);
+            Candidate join = joinCandidates(candidate, other, null);
+            if (join != null) {
+                pairs.add(new Pair(join, join.hasKeys(), pairCount++));
             }
         }
     }

@@ -22,6 +22,12 @@ import java.util.function.UnaryOperator;
 
 /** Collects the inputs and conditions of a tree of inner, left, semi and anti joins. */
 final class JoinTreeFlattener {
+    /** Join ordering is at least quadratic, so a larger tree is ordered in parts of this many joins. */
+    private static final int MAX_JOIN_COUNT = 100;
+
+    /** Bounds the factor by which inlining nested projections enlarges an expression. */
+    private static final long MAX_GROWTH_FACTOR = 256;
+
     /**
      * @param kind INNER, or the kind of the join whose right input this is
      * @param conjuncts the condition of that join, unless kind is INNER
@@ -34,6 +40,7 @@ final class JoinTreeFlattener {
 
     private final Map<Column, Expression> projections = new HashMap<>();
     private final UnaryOperator<PlanNode> inputRewriter;
+    private int joinCount;
 
     JoinTreeFlattener(UnaryOperator<PlanNode> inputRewriter) {
         this.inputRewriter = inputRewriter;
@@ -54,16 +61,24 @@ final class JoinTreeFlattener {
         return isReorderable && !NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile);
     }
 
-    void addTree(PlanNode node) {
-        if (!isJoinTree(node)) {
+    void addTree(PlanNode root) {
+        addTree(root, 1);
+    }
+
+    /** @param outerGrowth the product of the growth factors of the projections above node */
+    private void addTree(PlanNode node, long outerGrowth) {
+        long growth = node instanceof Project project ? outerGrowth * getGrowthFactor(project) : outerGrowth;
+        if (!isJoinTree(node)
+                || growth > MAX_GROWTH_FACTOR
+                || (node instanceof Join && joinCount++ >= MAX_JOIN_COUNT)) {
             inputs.add(new JoinInput(inputRewriter.apply(node), JoinKind.INNER, List.of()));
             return;
         }
-        addTree(node.getInputs().getFirst());
+        addTree(node.getInputs().getFirst(), growth);
         switch (node) {
             case Join join
             when join.kind() == JoinKind.INNER -> {
-                addTree(join.right());
+                addTree(join.right(), growth);
                 conjuncts.addAll(splitConjuncts(inlineProjections(join.condition())));
             }
             case Join join ->
@@ -81,5 +96,22 @@ final class JoinTreeFlattener {
     /** Rewrites expression in terms of the columns of inputs. */
     Expression inlineProjections(Expression expression) {
         return Expressions.replaceColumns(expression, projections);
+    }
+
+    /** Returns the largest number of column references in one expression of project, and at least 1. */
+    private static int getGrowthFactor(Project project) {
+        int factor = 1;
+        for (Expression expression : project.expressions()) {
+            factor = Math.max(factor, countReferences(expression));
+        }
+        return factor;
+    }
+
+    private static int countReferences(Expression expression) {
+        int count = expression instanceof Column ? 1 : 0;
+        for (Expression child : expression.getChildren()) {
+            count += countReferences(child);
+        }
+        return count;
     }
 }

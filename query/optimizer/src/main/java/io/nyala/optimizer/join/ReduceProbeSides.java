@@ -11,7 +11,6 @@ import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.state.Replication;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.OptimizerRule;
-import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.ColumnAllocator;
@@ -60,7 +59,7 @@ public final class ReduceProbeSides implements OptimizerRule {
 
     private PlanNode reduceJoin(Join join) {
         if (join.kind().keepsUnmatchedLeftRows()
-                || PlanProperties.readsWorkTable(join)
+                || state.readsWorkTable(join)
                 || !costModel.canMaterialize(estimator.estimateNode(join.right()))) {
             return join;
         }

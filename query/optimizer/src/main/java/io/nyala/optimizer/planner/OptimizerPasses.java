@@ -27,6 +27,7 @@ import io.nyala.optimizer.share.FilterSharedPlans;
 import io.nyala.optimizer.share.SeparateRepeatedPlans;
 import io.nyala.optimizer.share.ShareEqualSubplans;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.subquery.BalanceScalarSubqueries;
 import io.nyala.optimizer.subquery.DecorrelateSubqueries;
 import io.nyala.optimizer.tree.OptimizerRule;
 import java.util.List;
@@ -74,6 +75,9 @@ final class OptimizerPasses {
 
     /** The rules that need no estimates. */
     static final List<Phase> NORMALIZATION = List.of(
+            createPhase(
+                    Trigger.SUBQUERY,
+                    runIfEnabled(OptionalRule.SIMPLIFY_SUBQUERIES, _ -> new BalanceScalarSubqueries())),
             // Copies of a subplan must keep equal columns until they are shared.
             createPhase(Trigger.NO_REPEATED_TABLE, PRUNE_COLUMNS),
             createPhase(
@@ -112,7 +116,7 @@ final class OptimizerPasses {
 
     /** The rules that choose by estimates. */
     static final List<Phase> OPTIMIZATION = List.of(
-            createPhase(Trigger.REPEATED_TABLE, runAlways(state -> new ShareEqualSubplans(state.sharedPlans()))),
+            createPhase(Trigger.REPEATED_TABLE, runAlways(ShareEqualSubplans::new)),
             createPhase(Trigger.JOIN_OR_EXPAND, PRUNE_COLUMNS, runAlways(PlanJoins::new)),
             createPhase(
                     Trigger.ALWAYS, runIfEnabled(OptionalRule.SPLIT_DISTINCT_AGGREGATES, SplitDistinctAggregates::new)),

@@ -37,7 +37,7 @@ public final class QueryPlanner {
 
     private QueryPlanner(PlanNode root, PlanningContext context) {
         this.context = context;
-        this.state = PlanningState.createState(context);
+        this.state = PlanningState.createState(context, root);
         this.plan = root;
     }
 

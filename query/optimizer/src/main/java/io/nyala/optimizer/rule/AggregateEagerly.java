@@ -46,6 +46,11 @@ public final class AggregateEagerly implements OptimizerRule {
     /** A lower aggregate is considered only if it keeps at most this share of its input rows. */
     private static final double MAX_GROUP_SHARE = 0.5;
 
+    /** Each position costs time in proportion to its depth, and nested projections can double an argument at each level. */
+    private static final int MAX_DEPTH = 64;
+
+    private static final int MAX_ARGUMENT_NODE_COUNT = 1000;
+
     private final PlanningContext context;
     private final CardinalityEstimator estimator;
     private final PlanCost planCost;
@@ -103,7 +108,11 @@ public final class AggregateEagerly implements OptimizerRule {
 
         private void visitPosition(Position position) {
             PlanNode node = position.path.getLast();
-            if (NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile)) {
+            context.checkCancellation();
+            if (position.path.size() > MAX_DEPTH
+                    || position.arguments.values().stream()
+                            .anyMatch(value -> Expressions.countNodes(value) > MAX_ARGUMENT_NODE_COUNT)
+                    || NodeExpressions.containsExpression(node, FunctionRegistry::isVolatile)) {
                 return;
             }
             if (node instanceof Project project) {

@@ -20,6 +20,7 @@ import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,7 +81,7 @@ public final class InferPredicates implements OptimizerRule {
 
     private PlanNode rewriteJoin(Join join, List<Expression> implied) {
         boolean discardsUnmatched = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
-        Set<Column> leftColumns = Plans.getOutputSet(join.left());
+        Set<Column> leftColumns = implied.isEmpty() ? Set.of() : Plans.getOutputSet(join.left());
         List<Expression> leftImplied = new ArrayList<>();
         implied.forEach(
                 conjunct -> leftImplied.addAll(splitConjuncts(Predicates.weakenCondition(conjunct, leftColumns))));
@@ -99,8 +100,9 @@ public final class InferPredicates implements OptimizerRule {
             return scan;
         }
         List<Expression> conjuncts = new ArrayList<>(splitConjuncts(scan.filter()));
+        Set<Expression> present = new HashSet<>(conjuncts);
         for (Expression conjunct : implied) {
-            if (!conjuncts.contains(conjunct)) {
+            if (present.add(conjunct)) {
                 conjuncts.addAll(splitConjuncts(simplifier.simplifyCondition(conjunct)));
             }
         }

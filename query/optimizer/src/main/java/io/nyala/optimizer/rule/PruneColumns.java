@@ -65,7 +65,13 @@ public final class PruneColumns implements OptimizerRule {
 
     /** Returns a plan that emits exactly those outputs of node that are in required. */
     private static PlanNode pruneNode(PlanNode node, Set<Column> required) {
-        PlanNode pruned = pruneOperator(node, required);
+        List<Column> originalOutputs = node.getOutputColumns();
+        // Each node below copies the set, which above a long chain of joins has the columns of all of them.
+        PlanNode pruned = pruneOperator(
+                node,
+                required.size() > 2 * originalOutputs.size()
+                        ? new HashSet<>(filterList(originalOutputs, required::contains))
+                        : required);
         List<Column> outputs = pruned.getOutputColumns();
         return required.containsAll(outputs)
                 ? pruned

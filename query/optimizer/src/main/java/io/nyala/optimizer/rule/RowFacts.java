@@ -28,6 +28,7 @@ import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanNode.Window;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,28 +37,43 @@ import org.jspecify.annotations.Nullable;
 
 /** What is known about every row of a subplan. */
 final class RowFacts {
+    /** Facts are collected again at each join, so a long chain of joins sees only this many nodes below each. */
+    private static final int MAX_NODE_COUNT = 100;
+
     private final ColumnEquivalences equivalences = new ColumnEquivalences();
     private final Set<Expression> predicates = new LinkedHashSet<>();
+    private int remainingNodeCount;
 
-    void addPlan(PlanNode node) {
+    void addPlan(PlanNode root) {
+        remainingNodeCount = MAX_NODE_COUNT;
+        addNode(root);
+    }
+
+    private void addNode(PlanNode node) {
+        if (remainingNodeCount-- <= 0) {
+            return;
+        }
         switch (node) {
             case TableScan scan -> addConjuncts(splitConjuncts(scan.filter()));
             case Filter filter -> {
                 addConjuncts(splitConjuncts(filter.condition()));
-                addPlan(filter.input());
+                addNode(filter.input());
             }
             case Project project -> {
-                Plans.getAssignments(project).forEach(this::addEquality);
-                addPlan(project.input());
+                for (int index = 0; index < project.outputs().size(); index++) {
+                    addEquality(
+                            project.outputs().get(index), project.expressions().get(index));
+                }
+                addNode(project.input());
             }
-            case Aggregate aggregate when !aggregate.keys().isEmpty() -> addPlan(aggregate.input());
-            case Sort _, TopN _, Limit _, Window _, Unnest _, SecurityBarrier _ -> addPlan(((Unary) node).input());
+            case Aggregate aggregate when !aggregate.keys().isEmpty() -> addNode(aggregate.input());
+            case Sort _, TopN _, Limit _, Window _, Unnest _, SecurityBarrier _ -> addNode(((Unary) node).input());
             case Join join
             when Plans.isLeftDriven(join.kind()) -> {
-                addPlan(join.left());
+                addNode(join.left());
                 if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
                     addConjuncts(splitConjuncts(join.condition()));
-                    addPlan(join.right());
+                    addNode(join.right());
                 }
             }
             default -> {}
@@ -85,7 +101,12 @@ final class RowFacts {
 
     /** Returns the implied conditions on the outputs of node. */
     List<Expression> deriveConjuncts(PlanNode node) {
+        if (predicates.isEmpty()) {
+            return List.of();
+        }
         Set<Column> outputs = Plans.getOutputSet(node);
+        // One predicate of each set that differs only in equivalent columns.
+        Set<Expression> expanded = new HashSet<>();
         Set<Expression> derived = new LinkedHashSet<>();
         for (Expression predicate : predicates) {
             Set<Column> columns = Expressions.getColumns(predicate);
@@ -94,8 +115,14 @@ final class RowFacts {
                 continue;
             }
             Column column = columns.iterator().next();
-            for (Column equivalent : equivalences.getClass(column)) {
-                if (outputs.contains(equivalent) && Predicates.isSafeToDuplicate(predicate)) {
+            Set<Column> equivalents = equivalences.getClass(column);
+            if (!Predicates.isSafeToDuplicate(predicate)
+                    || !expanded.add(Expressions.replaceColumns(
+                            predicate, Map.of(column, equivalents.iterator().next())))) {
+                continue;
+            }
+            for (Column equivalent : equivalents) {
+                if (outputs.contains(equivalent)) {
                     derived.add(Expressions.replaceColumns(predicate, Map.of(column, equivalent)));
                 }
             }

@@ -1,7 +1,14 @@
 package io.nyala.optimizer.share;
 
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
@@ -17,7 +24,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Computes equal subplans once, whether they come from a CTE, a view or repeated text. It runs after predicate pushdown,
@@ -26,13 +36,15 @@ import java.util.Set;
 public final class ShareEqualSubplans implements OptimizerRule {
     private static final int MAX_SHARED_COUNT = 32;
 
+    private final PlanningContext context;
     private final SharedPlans sharedPlans;
 
-    /** @param shape a hash of the operators and tables below node */
+    /** @param shape a hash of the operators, tables and constants below node */
     private record Candidate(PlanNode node, int shape, int nodeCount) {}
 
-    public ShareEqualSubplans(SharedPlans sharedPlans) {
-        this.sharedPlans = sharedPlans;
+    public ShareEqualSubplans(PlanningState state) {
+        this.context = state.context();
+        this.sharedPlans = state.sharedPlans();
     }
 
     public static boolean scansTableTwice(PlanNode root) {
@@ -69,10 +81,13 @@ public final class ShareEqualSubplans implements OptimizerRule {
             collectCandidates(sharedPlans.getPlan(sharedId), true, candidates);
         }
         candidates.sort(Comparator.comparingInt(Candidate::nodeCount).reversed());
+        Map<Integer, List<Candidate>> candidatesByShape =
+                candidates.stream().collect(Collectors.groupingBy(Candidate::shape));
         for (Candidate candidate : candidates) {
             List<PlanNode> copies = new ArrayList<>();
-            for (Candidate other : candidates) {
-                if (other.shape == candidate.shape && (other == candidate || areEqual(candidate.node, other.node))) {
+            for (Candidate other : requireNonNull(candidatesByShape.get(candidate.shape))) {
+                context.checkCancellation();
+                if (other == candidate || areEqual(candidate.node, other.node)) {
                     copies.add(other.node);
                 }
             }
@@ -90,6 +105,9 @@ public final class ShareEqualSubplans implements OptimizerRule {
         int shape = node instanceof TableScan scan
                 ? Long.hashCode(scan.tableId())
                 : node.getClass().getName().hashCode();
+        for (Expression expression : NodeExpressions.getExpressions(node)) {
+            shape = shape * 31 + hashConstants(expression);
+        }
         int nodeCount = 1;
         for (PlanNode input : node.getInputs()) {
             Candidate inputCandidate =
@@ -102,6 +120,14 @@ public final class ShareEqualSubplans implements OptimizerRule {
             candidates.add(candidate);
         }
         return candidate;
+    }
+
+    private static int hashConstants(Expression expression) {
+        int hash = expression instanceof Literal literal ? Objects.hashCode(literal.value()) : 1;
+        for (Expression child : expression.getChildren()) {
+            hash = hash * 31 + hashConstants(child);
+        }
+        return hash;
     }
 
     /** A filter above an expensive operator, such as HAVING, is shared with it so that fewer rows are kept. */

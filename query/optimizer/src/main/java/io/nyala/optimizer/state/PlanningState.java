@@ -6,8 +6,11 @@ import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.PlanCost;
 import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
 
 /** The services and caches that the passes of one statement share. */
 public record PlanningState(
@@ -16,14 +19,26 @@ public record PlanningState(
         PartitionPruner pruner,
         CardinalityEstimator estimator,
         CostModel costModel,
-        PlanCost planCost) {
-    public static PlanningState createState(PlanningContext context) {
+        PlanCost planCost,
+        boolean hasRecursion) {
+    public static PlanningState createState(PlanningContext context, PlanNode root) {
         SharedPlans sharedPlans = new SharedPlans();
         PartitionPruner pruner = new PartitionPruner(context);
         CostModel costModel = new CostModel(context);
-        CardinalityEstimator estimator = new CardinalityEstimator(pruner, sharedPlans, costModel);
+        CardinalityEstimator estimator = new CardinalityEstimator(context, pruner, sharedPlans, costModel);
         return new PlanningState(
-                context, sharedPlans, pruner, estimator, costModel, new PlanCost(estimator, costModel, pruner));
+                context,
+                sharedPlans,
+                pruner,
+                estimator,
+                costModel,
+                new PlanCost(estimator, costModel, pruner),
+                PlanTraversal.containsNode(root, PlanNode.RecursiveUnion.class::isInstance));
+    }
+
+    /** Like PlanProperties.readsWorkTable, in constant time for a statement without recursion. */
+    public boolean readsWorkTable(PlanNode node) {
+        return hasRecursion && PlanProperties.readsWorkTable(node);
     }
 
     public ColumnAllocator getAllocator() {

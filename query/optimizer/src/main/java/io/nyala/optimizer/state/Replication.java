@@ -33,7 +33,7 @@ public final class Replication {
 
     /** Whether root can be replicated, and one node computes it faster than another fragment could deliver it. */
     public static boolean isCheapToReplicate(PlanNode root, PlanningState state) {
-        return canReplicate(root, state) && state.planCost().estimatePlan(root) <= MAX_CHEAP_NANOS;
+        return state.planCost().estimatePlan(root) <= MAX_CHEAP_NANOS && canReplicate(root, state);
     }
 
     private static boolean preventsReplication(PlanNode node, PartitionPruner pruner) {

@@ -57,6 +57,9 @@ import java.util.function.UnaryOperator;
  * join on those conditions; any other goes to DomainPushdown. Inner subqueries come first, unless they are deferred.
  */
 public final class DecorrelateSubqueries implements OptimizerRule {
+    /** ANY reads its subquery twice, so nested ones would double the plan at each level. */
+    private static final int MAX_COPIED_NODE_COUNT = 100;
+
     private final PlanningContext context;
     private final ColumnAllocator allocator;
     private final SharedPlans sharedPlans;
@@ -69,6 +72,19 @@ public final class DecorrelateSubqueries implements OptimizerRule {
 
     @Override
     public PlanNode rewritePlan(PlanNode root) {
+        if (root instanceof DependentJoin join) {
+            // No query encloses this one, so it is never deferred.
+            return decorrelateJoin((DependentJoin)
+                    PlanTraversal.replaceInputs(join, List.of(rewritePlan(join.left()), rewriteNested(join.right()))));
+        }
+        return PlanTraversal.rewriteInputs(root, this::rewritePlan);
+    }
+
+    /** Rewrites a plan that may refer to the columns of enclosing queries. */
+    private PlanNode rewriteNested(PlanNode root) {
+        if (PlanProperties.findOuterReferences(root).isEmpty()) {
+            return rewritePlan(root);
+        }
         return PlanTraversal.rewriteBottomUp(
                 root, node -> node instanceof DependentJoin join && !isDeferred(join) ? decorrelateJoin(join) : node);
     }
@@ -99,13 +115,14 @@ public final class DecorrelateSubqueries implements OptimizerRule {
         if (!containsSubquery(root)) {
             return root;
         }
-        return rewritePlan(
+        return rewriteNested(
                 context.isEnabled(OptionalRule.PUSH_PREDICATES)
                         ? new PushPredicates(context.evaluationContext()).rewritePlan(root)
                         : root);
     }
 
     private PlanNode decorrelateJoin(DependentJoin join) {
+        context.checkCancellation();
         PlanNode left = join.left();
         PlanNode right = simplifyFullJoins(join.right());
         if (join.kind() == JoinKind.MARK) {
@@ -174,7 +191,9 @@ public final class DecorrelateSubqueries implements OptimizerRule {
         }
         Column hasTrue = allocator.allocateColumn("has_true", DataType.BOOLEAN);
         Column hasNull = allocator.allocateColumn("has_null", DataType.BOOLEAN);
-        PlanNode rows = !PlanProperties.isDeterministic(right) && PlanProperties.isSelfContained(right)
+        PlanNode rows = (!PlanProperties.isDeterministic(right)
+                                || PlanTraversal.listNodes(right).size() > MAX_COPIED_NODE_COUNT)
+                        && PlanProperties.isSelfContained(right)
                 ? sharedPlans.sharePlan(right)
                 : right;
         PlanNode nullRows = new Filter(rows, new IsNull(comparison));

@@ -13,11 +13,13 @@ public final class ColumnEquivalences {
     private final Map<Column, Set<Column>> classesByColumn = new LinkedHashMap<>();
 
     public void addEquality(Column left, Column right) {
-        Set<Column> leftClass = classesByColumn.computeIfAbsent(left, _ -> new LinkedHashSet<>(List.of(left)));
-        Set<Column> rightClass = getClass(right);
-        if (leftClass != rightClass) {
-            leftClass.addAll(rightClass);
-            rightClass.forEach(column -> classesByColumn.put(column, leftClass));
+        boolean isLeftKept = getClass(left).size() >= getClass(right).size();
+        Column kept = isLeftKept ? left : right;
+        Set<Column> keptClass = classesByColumn.computeIfAbsent(kept, _ -> new LinkedHashSet<>(List.of(kept)));
+        Set<Column> mergedClass = getClass(isLeftKept ? right : left);
+        if (keptClass != mergedClass) {
+            keptClass.addAll(mergedClass);
+            mergedClass.forEach(column -> classesByColumn.put(column, keptClass));
         }
     }
 

@@ -41,6 +41,7 @@ import io.nyala.plan.WindowCall;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,12 @@ public final class ColumnRenamer {
             if (node instanceof TableScan scan) {
                 columns.addAll(mapList(scan.columns(), ScanColumn::column));
             }
-            columns.addAll(node.getOutputColumns());
+            switch (node) {
+                case Join join -> Optional.ofNullable(join.mark()).ifPresent(columns::add);
+                case DependentJoin join -> Optional.ofNullable(join.mark()).ifPresent(columns::add);
+                case Filter _ -> {}
+                default -> columns.addAll(node.getOutputColumns());
+            }
         });
         return List.copyOf(columns);
     }

@@ -52,11 +52,11 @@ public final class PlanProperties {
             case Aggregate aggregate -> aggregate.keys().isEmpty();
             case Project _, Sort _, Window _ -> hasExactlyOneRow(((Unary) node).input());
             case Join join ->
-                join.kind() == JoinKind.INNER
+                (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SINGLE)
                         && join.keys().isEmpty()
                         && join.condition().equals(Literal.TRUE)
-                        && hasExactlyOneRow(join.left())
-                        && hasExactlyOneRow(join.right());
+                        && hasExactlyOneRow(join.right())
+                        && hasExactlyOneRow(join.left());
             default -> false;
         };
     }
