@@ -1,6 +1,7 @@
 package io.nyala.benchmark.kernel;
 
 import io.nyala.benchmark.operator.ComparisonCommand;
+import io.nyala.benchmark.operator.SpillCommand;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.openjdk.jmh.runner.Runner;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "operator",
         description = "Times grouping, joins, sorting and shuffles on one core.",
-        subcommands = ComparisonCommand.class)
+        subcommands = {ComparisonCommand.class, SpillCommand.class})
 public final class OperatorCommand implements Callable<Integer> {
     @Parameters(description = "The cases to time; all by default: ${COMPLETION-CANDIDATES}.")
     private List<OperatorCase> operators = List.of(OperatorCase.values());

@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -47,7 +48,8 @@ record ComparisonData(long rowCount, Path importDirectory) {
     }
 
     /** Creates the files and tables that are missing, and makes their schema the current one of both connections. */
-    void prepareEngines(Connection nyala, Connection duckDb) throws SQLException, IOException {
+    void prepareEngines(Connection nyala, Connection duckDb, Predicate<String> tableFilter)
+            throws SQLException, IOException {
         String schema = "rows_" + rowCount;
         try (Statement nyalaStatement = nyala.createStatement();
                 Statement duckDbStatement = duckDb.createStatement()) {
@@ -56,6 +58,9 @@ record ComparisonData(long rowCount, Path importDirectory) {
             duckDbStatement.execute(selection);
             for (Map.Entry<String, Table> entry : getTables().entrySet()) {
                 String name = entry.getKey();
+                if (!tableFilter.test(name)) {
+                    continue;
+                }
                 Path directory = importDirectory.resolve(schema, name);
                 writeFiles(duckDbStatement, entry.getValue(), directory);
                 duckDbStatement.execute("CREATE VIEW %s AS FROM '%s/*.parquet'".formatted(name, directory));

@@ -130,6 +130,8 @@ final class HostedAttempt implements StreamListener {
                 .setQueuedNanos(statistics.queuedNanos())
                 .setPeakMemoryBytes(statistics.peakMemoryBytes())
                 .setScannedRowCount(statistics.scannedRowCount());
+        // The coordinator sums the spilled bytes from the counters of the operators.
+        boolean includesOperators = isProfiled || statistics.getSpilledBytes() > 0;
         int finishedScanCount = 0;
         for (FragmentStatistics fragment : statistics.fragments()) {
             result.setInstanceCount(result.getInstanceCount() + fragment.instanceCount());
@@ -138,7 +140,7 @@ final class HostedAttempt implements StreamListener {
                 finishedScanCount++;
                 result.setScanEndNanos(Math.max(result.getScanEndNanos(), setupNanos + fragment.endNanos()));
             }
-            result.addFragments(createProfile(fragment));
+            result.addFragments(createProfile(fragment, includesOperators));
         }
         return result.setAreScansFinished(finishedScanCount == scanningFragmentIds.cardinality())
                 .build();
@@ -285,13 +287,13 @@ final class HostedAttempt implements StreamListener {
         return NodeReport.newBuilder().setAttemptId(attemptId).setNodeIndex(nodeIndex);
     }
 
-    private FragmentProfile createProfile(FragmentStatistics fragment) {
+    private FragmentProfile createProfile(FragmentStatistics fragment, boolean includesOperators) {
         FragmentProfile.Builder profile = FragmentProfile.newBuilder()
                 .setFragmentId(fragment.fragmentId())
                 .setInstanceCount(fragment.instanceCount())
                 .setStartNanos(setupNanos + fragment.startNanos())
                 .setEndNanos(setupNanos + fragment.endNanos());
-        if (!isProfiled) {
+        if (!includesOperators) {
             return profile.build();
         }
         fragment.operators()

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.attempt;
 
 import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanPrinter;
@@ -49,6 +50,8 @@ public record AttemptProfile(int nodeCount, long dispatchNanos, long executionNa
             info.setInstanceCount(info.getInstanceCount() + statistics.getInstanceCount())
                     .setCpuNanos(info.getCpuNanos() + statistics.getCpuNanos())
                     .setScannedRowCount(info.getScannedRowCount() + statistics.getScannedRowCount())
+                    .setSpilledByteCount(
+                            info.getSpilledByteCount() + sumCounter(statistics, SpillableRows.SPILLED_BYTES_COUNTER))
                     .setPeakMemoryBytes(Math.max(info.getPeakMemoryBytes(), statistics.getPeakMemoryBytes()))
                     .setLastInstanceStartNanos(Math.max(info.getLastInstanceStartNanos(), node.getStartNanos()));
             if (node.getScanEndNanos() > info.getSlowestNodeNanos()) {
@@ -108,5 +111,12 @@ public record AttemptProfile(int nodeCount, long dispatchNanos, long executionNa
     private static Stream<FragmentProfile> findProfiles(NodeProfile node, Fragment fragment) {
         return node.statistics().getFragmentsList().stream()
                 .filter(profile -> profile.getFragmentId() == fragment.id());
+    }
+
+    private static long sumCounter(NodeStatistics statistics, String counterName) {
+        return statistics.getFragmentsList().stream()
+                .flatMap(fragment -> fragment.getOperatorsList().stream())
+                .mapToLong(operator -> operator.getCountersOrDefault(counterName, 0))
+                .sum();
     }
 }

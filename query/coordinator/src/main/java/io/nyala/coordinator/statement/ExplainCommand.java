@@ -80,6 +80,7 @@ final class ExplainCommand implements Command {
                         + AttemptProfile.formatMillis(info.getSlowestNodeNanos()),
                 "CPU Time: " + AttemptProfile.formatMillis(info.getCpuNanos()),
                 "Peak Memory: " + info.getPeakMemoryBytes() + " bytes",
+                "Spilled: " + info.getSpilledByteCount() + " bytes",
                 "Execution Time: " + AttemptProfile.formatMillis(info.getExecutionNanos()));
     }
 }

@@ -16,6 +16,7 @@ import io.nyala.execution.sort.KeyChangeDetector;
 import io.nyala.function.Accumulator;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.aggregate.CollectingAccumulator;
+import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.SortKey;
@@ -140,10 +141,7 @@ final class LargeGroupAggregator {
             return listValues(batch.getColumn(0), batch.rowCount());
         });
         SpillableRows sortedValues = new SpillableRows(List.of(valueColumn.type()), context);
-        Source sort = Sources.consumeBatches(
-                ExternalSorter.sortRows(
-                        values, List.of(valueColumn), List.of(new SortKey(valueColumn, false, false)), context),
-                sortedValues::addBatch);
+        Source sort = Sources.consumeBatches(sortValues(values, valueColumn), sortedValues::addBatch);
         Source steps = Sources.continueWith(
                 sort,
                 () -> Sources.continueAfter(
@@ -154,6 +152,21 @@ final class LargeGroupAggregator {
                             return Sources.EMPTY;
                         }));
         return Sources.runOnClose(steps, sortedValues::close);
+    }
+
+    /** Returns values in ascending order, as the first column. The padding of bpchar is not significant. */
+    private Source sortValues(Source values, Column valueColumn) {
+        if (!Padding.holdsPadding(valueColumn.type())) {
+            return ExternalSorter.sortRows(
+                    values, List.of(valueColumn), List.of(new SortKey(valueColumn, false, false)), context);
+        }
+        Column keyColumn = new Column(-1, "unpadded", valueColumn.type());
+        Source keyedValues = Sources.mapBatches(values, batch -> {
+            Vector key = Padding.removeVectorPadding(batch.getColumn(0).toFlat(), valueColumn.type());
+            return new Batch(new Vector[] {batch.getColumn(0), key}, batch.rowCount());
+        });
+        return ExternalSorter.sortRows(
+                keyedValues, List.of(valueColumn, keyColumn), List.of(new SortKey(keyColumn, false, false)), context);
     }
 
     /** Returns batches of the values that are not NULL, in column or in the states that it holds. */

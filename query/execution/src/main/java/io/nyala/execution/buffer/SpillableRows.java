@@ -122,7 +122,9 @@ public final class SpillableRows implements AutoCloseable {
             addBatch(batch.sliceRows(halfCount, batch.rowCount() - halfCount));
             return;
         }
-        long heapBytes = Batches.getOwnedBytes(compactBatch);
+        long ownedBytes = Batches.getOwnedBytes(compactBatch);
+        // Writing a batch makes an encoded copy of it, which is too large to ignore if the values are very long.
+        long heapBytes = ownedBytes > MAX_CHUNK_BYTES ? 2 * ownedBytes : ownedBytes;
         synchronized (this) {
             if (chunks.isEmpty() || chunks.getLast().isSealed) {
                 chunks.add(new Chunk());

@@ -1,5 +1,6 @@
 package io.nyala.execution.spill;
 
+import com.google.protobuf.ByteString;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,9 @@ import java.nio.file.StandardOpenOption;
 
 /** A file of blocks. It is unlinked as soon as it is open, so a crash leaves no data behind. */
 final class SpillFile {
+    /** The JDK copies each transfer through a direct buffer of its size, which the thread keeps. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
     final FileChannel channel;
 
     // The monitor of the SpillSpace guards these two fields.
@@ -24,15 +28,17 @@ final class SpillFile {
                 StandardOpenOption.DELETE_ON_CLOSE);
     }
 
-    void writeBytes(ByteBuffer bytes, long position) throws IOException {
-        while (bytes.hasRemaining()) {
-            channel.write(bytes, position + bytes.position());
+    void writeBytes(ByteString bytes, long position) throws IOException {
+        for (int offset = 0; offset < bytes.size(); ) {
+            int endOffset = offset + Math.min(MAX_TRANSFER_BYTES, bytes.size() - offset);
+            offset += channel.write(bytes.substring(offset, endOffset).asReadOnlyByteBuffer(), position + offset);
         }
     }
 
     ByteBuffer readBytes(long position, int byteCount) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(byteCount);
-        while (bytes.hasRemaining()) {
+        while (bytes.position() < byteCount) {
+            bytes.limit(bytes.position() + Math.min(MAX_TRANSFER_BYTES, byteCount - bytes.position()));
             if (channel.read(bytes, position + bytes.position()) < 0) {
                 throw new EOFException("the file ends before offset " + (position + byteCount));
             }

@@ -86,18 +86,18 @@ public final class SpillSpace implements AutoCloseable {
             throw new NyalaException(
                     SqlState.OUT_OF_MEMORY,
                     "out of memory in " + operatorName
-                            + ": the query needs more than its limit on one worker, and spill-limit is 0");
+                            + ": the query needs more than its limit on one worker, and cannot spill");
         }
-        List<ByteString> encodings =
-                batches.stream().map(BatchCodec::encodeBatch).toList();
-        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(encodings.stream()
-                .mapToLong(encoding -> Integer.BYTES + encoding.size())
-                .sum()));
-        encodings.forEach(encoding -> encoding.copyTo(bytes.putInt(encoding.size())));
+        ByteString bytes = ByteString.EMPTY;
+        for (Batch batch : batches) {
+            ByteString encoding = BatchCodec.encodeBatch(batch);
+            bytes = bytes.concat(ByteString.copyFrom(
+                            ByteBuffer.allocate(Integer.BYTES).putInt(0, encoding.size())))
+                    .concat(encoding);
+        }
         try {
-            SpillBlock block = allocateBlock(bytes.capacity(), computeChecksum(bytes));
-            block.file.writeBytes(bytes.flip(), block.position);
-
+            SpillBlock block = allocateBlock(bytes.size(), computeChecksum(bytes.asReadOnlyByteBufferList()));
+            block.file.writeBytes(bytes, block.position);
             return block;
         } catch (IOException e) {
             throw createIoError("write", e);
@@ -112,7 +112,7 @@ public final class SpillSpace implements AutoCloseable {
         } catch (IOException e) {
             throw createIoError("read", e);
         }
-        if (computeChecksum(bytes) != block.checksum) {
+        if (computeChecksum(List.of(bytes.duplicate())) != block.checksum) {
             throw createIoError("read", new IOException("wrong checksum at offset " + block.position));
         }
         List<ByteBuffer> encodings = new ArrayList<>();
@@ -221,9 +221,9 @@ public final class SpillSpace implements AutoCloseable {
                 cause);
     }
 
-    private static int computeChecksum(ByteBuffer bytes) {
+    private static int computeChecksum(List<ByteBuffer> parts) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes.duplicate().clear());
+        parts.forEach(checksum::update);
         return (int) checksum.getValue();
     }
 }

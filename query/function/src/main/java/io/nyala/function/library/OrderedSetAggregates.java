@@ -27,6 +27,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,9 @@ final class OrderedSetAggregates {
                                         findModeRow(
                                                 (BytesVector) Padding.removeVectorPadding(bytes, types.getFirst()),
                                                 parameters.getFirst().equals(true)))
-                                : findMode(sortValues(columns[0], types.getFirst(), parameters))));
+                                : findMode(sortValues(columns[0], types.getFirst(), parameters)),
+                        (valueCount, values, parameters) ->
+                                findMode(new SortedValues(types.getFirst(), valueCount, values, parameters))));
     }
 
     private OrderedSetAggregates() {}
@@ -79,13 +82,18 @@ final class OrderedSetAggregates {
     }
 
     /** The values of a group by their rank in the requested order. */
-    private record SortedValues(FlatVector ascendingValues, DataType type, boolean isDescending) {
+    private record SortedValues(
+            DataType type, int valueCount, IntFunction<Object> ascendingValues, boolean isDescending) {
+        SortedValues(DataType type, int valueCount, IntFunction<Object> ascendingValues, List<Object> parameters) {
+            this(type, valueCount, ascendingValues, parameters.getFirst().equals(true));
+        }
+
         int getCount() {
-            return ascendingValues.size();
+            return valueCount;
         }
 
         Object getValue(int rank) {
-            return requireNonNull(ascendingValues.getValue(type, isDescending ? getCount() - 1 - rank : rank));
+            return ascendingValues.apply(isDescending ? valueCount - 1 - rank : rank);
         }
     }
 
@@ -97,14 +105,19 @@ final class OrderedSetAggregates {
                 1,
                 true,
                 types.getLast().kind() == TypeKind.ARRAY ? CommonTypes.getArrayType(type) : type,
-                (columns, parameters, _) -> {
-                    SortedValues values = sortValues(columns[0], type, parameters);
-                    UnaryOperator<@Nullable Object> finder = fraction ->
-                            fraction == null ? null : selector.apply(values, checkFraction((Double) fraction));
-                    return parameters.getLast() instanceof List<?> fractions
-                            ? fractions.stream().map(finder).toList()
-                            : finder.apply(parameters.getLast());
-                });
+                (columns, parameters, _) ->
+                        findPercentiles(sortValues(columns[0], type, parameters), parameters, selector),
+                (valueCount, values, parameters) ->
+                        findPercentiles(new SortedValues(type, valueCount, values, parameters), parameters, selector));
+    }
+
+    private static @Nullable Object findPercentiles(
+            SortedValues values, List<Object> parameters, BiFunction<SortedValues, Double, Object> selector) {
+        UnaryOperator<@Nullable Object> finder =
+                fraction -> fraction == null ? null : selector.apply(values, checkFraction((Double) fraction));
+        return parameters.getLast() instanceof List<?> fractions
+                ? fractions.stream().map(finder).toList()
+                : finder.apply(parameters.getLast());
     }
 
     /** values is a private copy, so primitives are sorted in their array. */
@@ -121,7 +134,9 @@ final class OrderedSetAggregates {
             IntArrays.mergeSort(rows, (left, right) -> ComparisonKernels.compareRows(keys, left, keys, right));
             sortedValues = values.gatherRows(rows, rows.length);
         }
-        return new SortedValues(sortedValues, type, parameters.getFirst().equals(true));
+        FlatVector ascendingValues = sortedValues;
+        return new SortedValues(
+                type, values.size(), rank -> requireNonNull(ascendingValues.getValue(type, rank)), parameters);
     }
 
     private static Object selectValue(SortedValues values, double fraction) {

@@ -38,6 +38,16 @@ class PostgresOracleTest {
             new TreeMap<>(Map.of("aggregates", 130, "expr", 120, "groupby", 14, "select", 127));
     private static final Pattern FINAL_ORDER_BY = Pattern.compile("ORDER BY[^)]*$");
 
+    private static final long HEAP_BYTES = 1L << 30;
+
+    /** Ends the cross products of queries whose optimizer rules are disabled. */
+    private static final String SPILL_LIMIT = "256m";
+
+    private static final String SPILL_THRESHOLD = System.getProperty("nyala.oracle.spillThreshold", "4k");
+
+    /** The spilling run has schemas of its own, in the same PostgreSQL database. */
+    private static final long SPILL_SEED_OFFSET = 1_000_000;
+
     private static PostgresServer postgres;
     private static LocalCluster cluster;
 
@@ -48,7 +58,11 @@ class PostgresOracleTest {
     @BeforeAll
     static void startServers(@TempDir Path directory) {
         postgres = PostgresServer.start();
-        cluster = LocalCluster.start(directory, WORKER_COUNT);
+        cluster = startCluster(directory, Map.of("spill-limit", SPILL_LIMIT));
+    }
+
+    private static LocalCluster startCluster(Path directory, Map<String, String> settings) {
+        return LocalCluster.start(directory, WORKER_COUNT, 1, HEAP_BYTES, settings);
     }
 
     @AfterAll
@@ -59,18 +73,33 @@ class PostgresOracleTest {
 
     @Test
     void matchesOnRandomQueries() throws Exception {
+        compareRandomQueries(cluster, FIRST_SEED, QUERIES_PER_SCHEMA);
+    }
+
+    @Test
+    void matchesWithSpillingForced(@TempDir Path directory) throws Exception {
+        try (LocalCluster spillingCluster =
+                startCluster(directory, Map.of("spill-limit", SPILL_LIMIT, "spill-threshold", SPILL_THRESHOLD))) {
+            compareRandomQueries(spillingCluster, FIRST_SEED + SPILL_SEED_OFFSET, QUERIES_PER_SCHEMA / 2);
+            assertThat(spillingCluster.executeSql(
+                            0, "SELECT count(*) > 0 FROM system.queries WHERE spilled_byte_count > 0"))
+                    .containsExactly(List.of("t"));
+        }
+    }
+
+    private static void compareRandomQueries(LocalCluster nyala, long firstSeed, int queryCount) throws Exception {
         List<Comparison> comparisons = new ArrayList<>();
         for (int index = 0; index < SCHEMA_COUNT; index++) {
-            long seed = FIRST_SEED + index;
+            long seed = firstSeed + index;
             comparisons.add((nyalaConnection, postgresConnection) -> {
-                DifferentialRun.Report report = new DifferentialRun(nyalaConnection, postgresConnection, seed)
-                        .compareQueries(QUERIES_PER_SCHEMA);
-                assertThat(report.outOfMemoryCount()).isLessThanOrEqualTo(QUERIES_PER_SCHEMA / 200);
+                DifferentialRun.Report report =
+                        new DifferentialRun(nyalaConnection, postgresConnection, seed).compareQueries(queryCount);
+                assertThat(report.outOfMemoryCount()).isLessThanOrEqualTo(queryCount / 200);
                 assertThat(report.nonEmptyCount()).isGreaterThan(report.comparedCount() / 4);
                 return report.differences();
             });
         }
-        runComparisons(comparisons);
+        runComparisons(nyala, comparisons);
     }
 
     @Test
@@ -90,12 +119,12 @@ class PostgresOracleTest {
                 return report.failures();
             });
         }
-        runComparisons(comparisons);
+        runComparisons(cluster, comparisons);
     }
 
     @Test
     void matchesOnAnalystQueries() throws Exception {
-        runComparisons(List.of(PostgresOracleTest::compareAnalystQueries));
+        runComparisons(cluster, List.of(PostgresOracleTest::compareAnalystQueries));
     }
 
     private static List<String> compareAnalystQueries(Connection nyalaConnection, Connection postgresConnection)
@@ -141,13 +170,13 @@ class PostgresOracleTest {
         return names;
     }
 
-    private static void runComparisons(List<Comparison> comparisons) throws Exception {
+    private static void runComparisons(LocalCluster nyala, List<Comparison> comparisons) throws Exception {
         List<Future<List<String>>> results = new ArrayList<>();
         try (ExecutorService executor = Executors.newFixedThreadPool(WORKER_COUNT)) {
             for (Comparison comparison : comparisons) {
                 int workerIndex = results.size() % WORKER_COUNT;
                 results.add(executor.submit(() -> {
-                    try (Connection nyalaConnection = cluster.openConnection(workerIndex);
+                    try (Connection nyalaConnection = nyala.openConnection(workerIndex);
                             Connection postgresConnection = postgres.openConnection()) {
                         return comparison.findFailures(nyalaConnection, postgresConnection);
                     }

@@ -20,11 +20,11 @@ public final class DifferentialRun {
     /**
      * @param comparedCount the queries that PostgreSQL answered, each of which Nyala ran twice
      * @param nonEmptyCount those of them that returned rows
-     * @param outOfMemoryCount those of them that exceeded the memory limit on large tables with rules disabled
+     * @param outOfMemoryCount those of them that exceeded the memory or spill limit on large tables with rules disabled
      */
     public record Report(int comparedCount, int nonEmptyCount, int outOfMemoryCount, List<String> differences) {}
 
-    private static final String OUT_OF_MEMORY = "53200";
+    private static final Set<String> RESOURCE_LIMIT_STATES = Set.of("53100", "53200");
     private static final Set<OptionalRule> SHUFFLE_AVOIDING_RULES =
             Set.of(OptionalRule.REPLICATE_SCANS, OptionalRule.BROADCAST_JOINS, OptionalRule.GATHER_SMALL_INPUTS);
     /** Without these, a correlated subquery over large tables needs too much time and memory. */
@@ -82,7 +82,10 @@ public final class DifferentialRun {
                 LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = '" + disabledRules + "'");
                 QueryOutcome actual = executeInvocation(nyala, invocation);
                 String difference = OutcomeComparison.findDifference(expected, actual, invocation.isOrdered());
-                if (OUT_OF_MEMORY.equals(actual.sqlState()) && query.readsLargeTables() && !disabledRules.isEmpty()) {
+                if (actual.isError()
+                        && RESOURCE_LIMIT_STATES.contains(actual.sqlState())
+                        && query.readsLargeTables()
+                        && !disabledRules.isEmpty()) {
                     outOfMemoryCount++;
                 } else if (difference != null) {
                     differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s; %s;"

@@ -27,7 +27,7 @@ class ExpressionLimitTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = LocalCluster.start(directory, 1, 1, HEAP_BYTES, Map.of());
+        cluster = LocalCluster.start(directory, 1, 1, HEAP_BYTES, Map.of("spill-limit", "256m"));
     }
 
     @AfterAll
@@ -74,11 +74,15 @@ class ExpressionLimitTest {
     @ValueSource(
             strings = {
                 "SELECT string_agg(" + LONG_TEXT + ", '') FROM generate_series(1, 4096) AS i",
-                "SELECT max(" + LONG_TEXT + ") FROM generate_series(1, 4096) AS i GROUP BY i",
-                "SELECT count(*) FROM string_to_table(repeat('a', 4000000), NULL)"
+                "SELECT max(" + LONG_TEXT + ") FROM generate_series(1, 4096) AS i GROUP BY i"
             })
-    void aggregatesAndSetFunctionsBeyondTheMemoryLimitFail(String sql) {
-        assertFails(sql, "53200");
+    void aggregatesBeyondTheSpillLimitFail(String sql) {
+        assertFails(sql, "53100");
+    }
+
+    @Test
+    void setFunctionBeyondTheMemoryLimitFails() {
+        assertFails("SELECT count(*) FROM string_to_table(repeat('a', 4000000), NULL)", "53200");
     }
 
     @Test
