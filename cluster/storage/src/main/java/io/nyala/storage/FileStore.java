@@ -28,6 +28,9 @@ public interface FileStore {
      */
     OpenFile openLocalFile(DataFile file);
 
+    /** Like openLocalFile, for a query thread. See FileOpener.openNonblocking. */
+    CompletableFuture<OpenFile> openNonblocking(DataFile file);
+
     /** Opens a copy from one of workerNames, which stays in this worker's bounded cache. */
     CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames);
 

@@ -49,6 +49,14 @@ public final class LocalFileStore implements FileStore {
     }
 
     @Override
+    public CompletableFuture<OpenFile> openNonblocking(DataFile file) {
+        return opener.openNonblocking(
+                getLocalPath(file.fileId()),
+                FileIdentity.of(file),
+                error -> new ReplicaFailureException(workerName, file.fileId(), error));
+    }
+
+    @Override
     public CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames) {
         return CompletableFuture.supplyAsync(() -> openLocalFile(file), getFileExecutor());
     }

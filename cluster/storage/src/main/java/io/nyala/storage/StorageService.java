@@ -125,10 +125,18 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     @Override
     public OpenFile openLocalFile(DataFile file) {
-        return opener.openFile(getLocalPath(file.fileId()), FileIdentity.of(file), error -> {
-            suspects.addFile(file.fileId());
-            return new ReplicaFailureException(peers.getLocalName(), file.fileId(), error);
-        });
+        return opener.openFile(getLocalPath(file.fileId()), FileIdentity.of(file), error -> reportFailure(file, error));
+    }
+
+    @Override
+    public CompletableFuture<OpenFile> openNonblocking(DataFile file) {
+        return opener.openNonblocking(
+                getLocalPath(file.fileId()), FileIdentity.of(file), error -> reportFailure(file, error));
+    }
+
+    private ReplicaFailureException reportFailure(DataFile file, IOException error) {
+        suspects.addFile(file.fileId());
+        return new ReplicaFailureException(peers.getLocalName(), file.fileId(), error);
     }
 
     @Override

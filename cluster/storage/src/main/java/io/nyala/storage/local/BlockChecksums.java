@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  * any part of the file, footer and page headers included, without reading the rest.
  */
 public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecksums) {
-    static final int BLOCK_BYTES = 8 * 1024;
+    /** Up to this size a file has small blocks, since a column chunk of it is often shorter than a large one. */
+    static final int MAX_SMALL_FILE_BYTES = 64 * 1024;
 
-    private static final int READ_BYTES = 16 * BLOCK_BYTES;
+    private static final int SMALL_BLOCK_BYTES = 1024;
+    private static final int LARGE_BLOCK_BYTES = 8 * 1024;
+    private static final int READ_BYTES = 16 * LARGE_BLOCK_BYTES;
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 16;
 
@@ -29,12 +32,15 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
             readListener.accept(length);
             input.readBytes(position, buffer, length);
             fileChecksum.update(buffer, 0, length);
-            for (int offset = 0; offset < length; offset += BLOCK_BYTES) {
-                blockChecksums[(int) ((position + offset) / BLOCK_BYTES)] =
-                        computeChecksum(buffer, offset, Math.min(BLOCK_BYTES, length - offset));
-            }
+            computeBlockChecksums(buffer, position, length, getBlockBytes(sizeBytes), blockChecksums);
         }
         return new BlockChecksums(sizeBytes, (int) fileChecksum.getValue(), blockChecksums);
+    }
+
+    static BlockChecksums computeChecksums(byte[] content) {
+        int[] blockChecksums = new int[getBlockCount(content.length)];
+        computeBlockChecksums(content, 0, content.length, getBlockBytes(content.length), blockChecksums);
+        return new BlockChecksums(content.length, computeChecksum(content, 0, content.length), blockChecksums);
     }
 
     public static int computeChecksum(byte[] bytes, int start, int length) {
@@ -72,17 +78,39 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
         return sizeBytes == file.sizeBytes() && fileChecksum == file.checksum();
     }
 
-    /** @param position a multiple of BLOCK_BYTES; the range ends at another one, or at the end of the file */
+    /** Returns the start of the block that holds the byte at position. */
+    long getBlockStart(long position) {
+        return position & -getBlockBytes(sizeBytes);
+    }
+
+    /** Returns the end of the block that holds the byte before position. */
+    long getBlockEnd(long position) {
+        return Math.min(sizeBytes, getBlockStart(position + getBlockBytes(sizeBytes) - 1));
+    }
+
+    /** @param position the start of a block; the range ends at the end of one */
     void verifyBlocks(long position, byte[] bytes, int length) throws IOException {
-        for (int offset = 0; offset < length; offset += BLOCK_BYTES) {
-            int checksum = computeChecksum(bytes, offset, Math.min(BLOCK_BYTES, length - offset));
-            if (checksum != blockChecksums[(int) ((position + offset) / BLOCK_BYTES)]) {
+        int blockBytes = getBlockBytes(sizeBytes);
+        int blockIndex = (int) (position / blockBytes);
+        for (int offset = 0; offset < length; offset += blockBytes) {
+            if (computeChecksum(bytes, offset, Math.min(blockBytes, length - offset)) != blockChecksums[blockIndex++]) {
                 throw new IOException("the block at byte " + (position + offset) + " does not match its checksum");
             }
         }
     }
 
+    private static void computeBlockChecksums(byte[] bytes, long position, int length, int blockBytes, int[] results) {
+        for (int offset = 0; offset < length; offset += blockBytes) {
+            results[(int) ((position + offset) / blockBytes)] =
+                    computeChecksum(bytes, offset, Math.min(blockBytes, length - offset));
+        }
+    }
+
+    private static int getBlockBytes(long sizeBytes) {
+        return sizeBytes <= MAX_SMALL_FILE_BYTES ? SMALL_BLOCK_BYTES : LARGE_BLOCK_BYTES;
+    }
+
     private static int getBlockCount(long sizeBytes) {
-        return Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES));
+        return Math.toIntExact(Math.ceilDiv(sizeBytes, getBlockBytes(sizeBytes)));
     }
 }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ChecksumFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ChecksumFiles.class);
-    private static final long MIN_DATA_BYTES = 1 << 20;
+    private static final long MIN_DATA_BYTES = 128 * 1024;
 
     private ChecksumFiles() {}
 

@@ -3,28 +3,30 @@ package io.nyala.storage.local;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.NyalaException;
+import io.nyala.common.ThreadPools;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.MemoryInput;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.PendingReadException;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens data files for verified reading, and caches their footers and block checksums. Thread-safe. */
 public final class FileOpener {
-    /** Up to this size one read of the whole file is cheaper than one read per column. */
-    private static final int SINGLE_READ_BYTES = 48 * 1024;
+    /** These threads only wait for the disk, so their number is its queue depth. */
+    private static final Executor DISK_EXECUTOR = ThreadPools.createOnDemandPool("storage-read", 16);
 
-    /** @param checksums null for a file that is always read and verified as a whole */
-    private record CachedMetadata(
-            ParquetFooter footer, @Nullable BlockChecksums checksums) {
+    private record CachedMetadata(ParquetFooter footer, BlockChecksums checksums) {
         int getRetainedBytes() {
-            long checksumBytes = checksums == null ? 0 : 48 + 4L * checksums.blockChecksums().length;
-            return (int) Math.min(Integer.MAX_VALUE, 128 + footer.getRetainedBytes() + checksumBytes);
+            return (int) Math.min(
+                    Integer.MAX_VALUE, 176 + footer.getRetainedBytes() + 4L * checksums.blockChecksums().length);
         }
     }
 
@@ -36,56 +38,104 @@ public final class FileOpener {
 
     /** @param failureHandler receives each sign of a bad copy, now or in a later read, and returns what to throw */
     public OpenFile openFile(Path path, FileIdentity file, Function<IOException, NyalaException> failureHandler) {
-        ChannelInput channel = null;
         try {
-            channel = new ChannelInput(path);
-            if (channel.getSizeBytes() != file.sizeBytes()) {
-                throw new IOException(
-                        "it has %d bytes instead of %d".formatted(channel.getSizeBytes(), file.sizeBytes()));
-            }
-            CachedMetadata cached = cache.getIfPresent(file);
-            BlockChecksums checksums = cached == null ? null : cached.checksums;
-            ParquetInput input;
-            if (file.sizeBytes() <= SINGLE_READ_BYTES) {
-                input = readWholeFile(channel, file);
-            } else {
-                checksums = checksums == null ? loadChecksums(path, channel, file) : checksums;
-                input = new VerifiedInput(channel, checksums, failureHandler);
-            }
-            if (cached == null) {
-                cached = new CachedMetadata(FooterParser.readFooter(input), checksums);
-                cache.put(file, cached);
-            }
-            channel = input instanceof VerifiedInput ? null : channel;
-            return new OpenFile(input, cached.footer);
+            return openFile(
+                    new BlockingReader(new ChannelInput(path)), path, file, cache.getIfPresent(file), failureHandler);
         } catch (IOException e) {
             throw failureHandler.apply(e instanceof NoSuchFileException ? new IOException("it is missing", e) : e);
+        }
+    }
+
+    /**
+     * Like openFile, but on Linux neither this nor a read of the result waits for the disk: reads throw
+     * PendingReadException instead. The future is already complete if everything needed is in memory.
+     */
+    public CompletableFuture<OpenFile> openNonblocking(
+            Path path, FileIdentity file, Function<IOException, NyalaException> failureHandler) {
+        if (!LinuxFiles.IS_AVAILABLE) {
+            return CompletableFuture.completedFuture(openFile(path, file, failureHandler));
+        }
+        CachedMetadata cached = cache.getIfPresent(file);
+        RangeReader reader =
+                cached != null || isSmall(file) ? NonblockingReader.tryOpen(path, false, DISK_EXECUTOR) : null;
+        try {
+            if (reader != null) {
+                return CompletableFuture.completedFuture(openFile(reader, path, file, cached, failureHandler));
+            }
+        } catch (PendingReadException e) {
+            return e.getFuture().thenApplyAsync(_ -> openFromDisk(path, file, failureHandler), DISK_EXECUTOR);
+        }
+        return CompletableFuture.supplyAsync(() -> openFromDisk(path, file, failureHandler), DISK_EXECUTOR);
+    }
+
+    private OpenFile openFromDisk(Path path, FileIdentity file, Function<IOException, NyalaException> failureHandler) {
+        OpenFile blockingFile = openFile(path, file, failureHandler);
+        if (blockingFile.input() instanceof VerifiedInput input) {
+            RangeReader reader = NonblockingReader.tryOpen(path, true, DISK_EXECUTOR);
+            if (reader != null) {
+                input.close();
+                return new OpenFile(
+                        new VerifiedInput(reader, input.checksums(), failureHandler), blockingFile.footer());
+            }
+        }
+        return blockingFile;
+    }
+
+    /** Takes over reader. */
+    private OpenFile openFile(
+            RangeReader reader,
+            Path path,
+            FileIdentity file,
+            @Nullable CachedMetadata cached,
+            Function<IOException, NyalaException> failureHandler) {
+        boolean isReaderInUse = false;
+        try {
+            if (reader.getSizeBytes() != file.sizeBytes()) {
+                throw new IOException(
+                        "it has %d bytes instead of %d".formatted(reader.getSizeBytes(), file.sizeBytes()));
+            } else if (cached == null && isSmall(file)) {
+                byte[] content = new byte[(int) file.sizeBytes()];
+                reader.readBytes(0, content, content.length);
+                return readFooter(
+                        file, new MemoryInput(content), checkMatch(BlockChecksums.computeChecksums(content), file));
+            }
+            BlockChecksums checksums = cached == null ? loadChecksums(path, file) : cached.checksums;
+            ParquetInput input = new VerifiedInput(reader, checksums, failureHandler);
+            OpenFile result = cached == null ? readFooter(file, input, checksums) : new OpenFile(input, cached.footer);
+            isReaderInUse = true;
+            return result;
+        } catch (IOException e) {
+            throw failureHandler.apply(e);
         } finally {
-            if (channel != null) {
-                channel.close();
+            if (!isReaderInUse) {
+                reader.close();
             }
         }
     }
 
-    private static MemoryInput readWholeFile(ChannelInput channel, FileIdentity file) throws IOException {
-        byte[] content = new byte[(int) file.sizeBytes()];
-        channel.readBytes(0, content, content.length);
-        if (BlockChecksums.computeChecksum(content, 0, content.length) != file.checksum()) {
-            throw new IOException("its content does not match its checksum");
-        }
-        return new MemoryInput(content);
+    private OpenFile readFooter(FileIdentity file, ParquetInput input, BlockChecksums checksums) {
+        ParquetFooter footer = FooterParser.readFooter(input);
+        cache.put(file, new CachedMetadata(footer, checksums));
+        return new OpenFile(input, footer);
     }
 
-    private static BlockChecksums loadChecksums(Path path, ChannelInput channel, FileIdentity file) throws IOException {
-        BlockChecksums saved = ChecksumFiles.readChecksums(path, file);
-        if (saved != null) {
-            return saved;
+    private static boolean isSmall(FileIdentity file) {
+        return file.sizeBytes() <= BlockChecksums.MAX_SMALL_FILE_BYTES;
+    }
+
+    private static BlockChecksums loadChecksums(Path path, FileIdentity file) throws IOException {
+        BlockChecksums checksums = ChecksumFiles.readChecksums(path, file);
+        if (checksums == null) {
+            checksums = checkMatch(ChecksumFiles.computeChecksums(path), file);
+            ChecksumFiles.saveChecksums(path, checksums);
         }
-        BlockChecksums computed = BlockChecksums.computeChecksums(channel, _ -> {});
-        if (!computed.matchesFile(file)) {
+        return checksums;
+    }
+
+    private static BlockChecksums checkMatch(BlockChecksums checksums, FileIdentity file) throws IOException {
+        if (!checksums.matchesFile(file)) {
             throw new IOException("its content does not match its checksum");
         }
-        ChecksumFiles.saveChecksums(path, computed);
-        return computed;
+        return checksums;
     }
 }

@@ -1,16 +1,15 @@
 package io.nyala.storage.local;
 
-import static io.nyala.storage.local.BlockChecksums.BLOCK_BYTES;
-
 import io.nyala.common.NyalaException;
 import io.nyala.parquet.ByteWindow;
-import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.PendingReadException;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Reads whole blocks, and checks each against its checksum on every read. */
-record VerifiedInput(ChannelInput file, BlockChecksums checksums, Function<IOException, NyalaException> failureHandler)
+record VerifiedInput(RangeReader file, BlockChecksums checksums, Function<IOException, NyalaException> failureHandler)
         implements ParquetInput {
     @Override
     public long getSizeBytes() {
@@ -19,8 +18,8 @@ record VerifiedInput(ChannelInput file, BlockChecksums checksums, Function<IOExc
 
     @Override
     public void loadWindow(ByteWindow window, long position, int length) {
-        long start = position / BLOCK_BYTES * BLOCK_BYTES;
-        long end = Math.min(getSizeBytes(), Math.ceilDiv(position + length, BLOCK_BYTES) * BLOCK_BYTES);
+        long start = checksums.getBlockStart(position);
+        long end = checksums.getBlockEnd(position + length);
         int alignedLength = (int) (end - start);
         byte[] bytes = window.prepareRange(start, alignedLength);
         try {
@@ -29,7 +28,16 @@ record VerifiedInput(ChannelInput file, BlockChecksums checksums, Function<IOExc
         } catch (IOException e) {
             window.clearRange();
             throw failureHandler.apply(e);
+        } catch (PendingReadException e) {
+            window.clearRange();
+            throw e;
         }
+    }
+
+    @Override
+    public CompletableFuture<?> fetchRange(long position, long length) {
+        long start = checksums.getBlockStart(position);
+        return file.fetchRange(start, checksums.getBlockEnd(position + length) - start);
     }
 
     @Override

@@ -21,4 +21,5 @@ public record ColumnChunk(
         long columnIndexPosition,
         int columnIndexLength,
         long offsetIndexPosition,
-        int offsetIndexLength) {}
+        int offsetIndexLength,
+        @Nullable BloomFilterLocation bloomFilter) {}

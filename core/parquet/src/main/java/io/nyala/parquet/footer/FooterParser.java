@@ -149,7 +149,10 @@ public final class FooterParser {
                 chunk.getColumn_index_offset(),
                 hasIndex ? chunk.getColumn_index_length() : 0,
                 chunk.getOffset_index_offset(),
-                chunk.getOffset_index_length());
+                chunk.getOffset_index_length(),
+                isInFile(column.getBloom_filter_offset(), 1)
+                        ? new BloomFilterLocation(column.getBloom_filter_offset())
+                        : null);
     }
 
     private boolean isInFile(long position, long length) {

@@ -4,8 +4,8 @@ import java.util.List;
 
 /** The parts of a file's metadata that reading needs. Immutable. Row groups without rows are left out. */
 public record ParquetFooter(FileSchema schema, List<RowGroup> rowGroups) {
-    /** A ColumnChunk with two short bounds. */
-    private static final int CHUNK_BYTES = 140;
+    /** A ColumnChunk with two short bounds, and its share of the Bloom filter locations. */
+    private static final int CHUNK_BYTES = 148;
 
     public long getRowCount() {
         long rowCount = 0;

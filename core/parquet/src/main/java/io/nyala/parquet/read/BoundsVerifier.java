@@ -13,23 +13,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the values of one column chunk against its statistics and its page index, which scans rely on. */
+/** Checks the values of one column chunk against its statistics, page index and Bloom filter, which scans rely on. */
 public final class BoundsVerifier {
     private final DataType type;
     private final List<ValueBounds.OfPage> ranges;
+    private final Predicate<FlatVector> bloomFilterTest;
     private int nextRow;
 
     public BoundsVerifier(ColumnReader reader, DataType type, ParquetInput input, RowGroup rowGroup) {
         this.type = type;
+        bloomFilterTest = values -> reader.mayContainAll(input, rowGroup, values);
         ranges = new ArrayList<>(reader.readPageBounds(input, rowGroup));
         ranges.add(new ValueBounds.OfPage(0, rowGroup.rowCount(), reader.getBounds(rowGroup)));
     }
 
-    /** Returns whether the next rows of the chunk lie within their bounds. */
+    /** Returns whether the next rows of the chunk lie within their bounds, and are in its Bloom filter. */
     public boolean verifyRows(FlatVector vector) {
-        boolean isValid = true;
+        boolean isValid = bloomFilterTest.test(vector);
         for (ValueBounds.OfPage range : ranges) {
             int firstRow = Math.max(range.firstRow() - nextRow, 0);
             int endRow = Math.min(range.endRow() - nextRow, vector.size());

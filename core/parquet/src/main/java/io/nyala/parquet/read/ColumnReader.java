@@ -9,10 +9,12 @@ import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.footer.ValueFormat;
 import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.TypeKind;
 import io.nyala.vector.Vector;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ public final class ColumnReader {
     private final StatisticsReader statistics;
     private final NullMerger nullMerger;
     private final ReadBuffers buffers = new ReadBuffers();
+    private final @Nullable BloomFilterReader bloomFilters;
+    private @Nullable PageReader pages;
     private @Nullable ChunkReader chunkReader;
 
     /** Throws DATATYPE_MISMATCH unless canRead(column, type). */
@@ -49,6 +53,7 @@ public final class ColumnReader {
         converter = requiresExactValues ? found.requireExactValues() : found;
         statistics = new StatisticsReader(column, type, found);
         nullMerger = new NullMerger(type);
+        bloomFilters = BloomFilterReader.createReader(column, type, buffers);
     }
 
     /** Whether type holds every value of column exactly, apart from a maximum length. */
@@ -62,7 +67,7 @@ public final class ColumnReader {
      * @param verifiesCrc whether to check the CRCs of pages, for an input that does not verify its bytes itself
      */
     public void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc) {
-        PageReader pages = new PageReader(column, converter, buffers, input, getChunk(rowGroup), verifiesCrc);
+        pages = new PageReader(column, converter, buffers, input, getChunk(rowGroup), verifiesCrc);
         chunkReader = column.isList()
                 ? new ListChunkReader(pages, column, type)
                 : new ScalarChunkReader(pages, type, column.valueLevel() > 0, nullMerger);
@@ -99,6 +104,21 @@ public final class ColumnReader {
     /** Returns the bounds of every page in row order, or an empty list if there is no page index. */
     public List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {
         return statistics.readPageBounds(input, getChunk(rowGroup), rowGroup.rowCount());
+    }
+
+    /** Returns false if the row group's Bloom filter proves that it has none of values, which have this reader's type. */
+    public boolean mayContainAny(ParquetInput input, RowGroup rowGroup, FlatVector values) {
+        return bloomFilters == null || bloomFilters.findAnswer(input, getChunk(rowGroup), values, true);
+    }
+
+    /** Returns false if mayContainAny would be false for one of values. */
+    boolean mayContainAll(ParquetInput input, RowGroup rowGroup, FlatVector values) {
+        return bloomFilters == null || !bloomFilters.findAnswer(input, getChunk(rowGroup), values, false);
+    }
+
+    /** Has a nonblocking input fetch the next pages of the open row group. */
+    public CompletableFuture<?> fetchNextPages() {
+        return Objects.requireNonNull(pages).fetchNextPages();
     }
 
     /** Returns the number of file bytes requested since construction, except from an input that is in memory. */

@@ -17,6 +17,7 @@ import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.ThriftReader;
 import io.nyala.parquet.read.PageDecompressor.Range;
 import io.nyala.vector.FlatVector;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
@@ -34,6 +35,8 @@ final class PageReader {
 
     /** The rest of a chunk is read at once if it is at most this long. */
     private static final int SINGLE_READ_BYTES = 128 * 1024;
+
+    private static final int MAX_FETCH_BYTES = 4 << 20;
 
     /** The decoders of a data page. Those of the levels are unused if the column has no such levels. */
     record DataPage(HybridDecoder repetitionLevels, HybridDecoder definitionLevels, ValueDecoder values) {}
@@ -67,6 +70,11 @@ final class PageReader {
 
     boolean hasNextPage() {
         return bodyPosition + header.getCompressed_page_size() < chunk.position() + chunk.length();
+    }
+
+    CompletableFuture<?> fetchNextPages() {
+        return input.fetchRange(
+                bodyPosition, Math.min(MAX_FETCH_BYTES, chunk.position() + chunk.length() - bodyPosition));
     }
 
     /** Moves to the next data page, and returns its value count including NULLs. */

@@ -1,10 +1,18 @@
 package io.nyala.parquet.read;
 
 import io.nyala.parquet.ByteWindow;
+import io.nyala.parquet.footer.BloomFilterLocation;
+import org.jspecify.annotations.Nullable;
 
 /** The arrays that one column's reader reuses from page to page and from file to file. */
 final class ReadBuffers {
     final ByteWindow window = new ByteWindow();
+    final ByteWindow filterWindow = new ByteWindow();
+
+    /** The Bloom filter whose file the bytes of filterWindow come from. */
+    @Nullable
+    BloomFilterLocation filterInWindow;
+
     long readByteCount;
     private byte[] pageBytes = new byte[0];
 
@@ -16,6 +24,6 @@ final class ReadBuffers {
     }
 
     long getRetainedBytes() {
-        return (long) window.getCapacity() + pageBytes.length;
+        return (long) window.getCapacity() + filterWindow.getCapacity() + pageBytes.length;
     }
 }

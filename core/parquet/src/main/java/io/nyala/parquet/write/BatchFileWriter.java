@@ -32,7 +32,7 @@ import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes batches as one Parquet file with statistics, a page index and page CRCs. Confined to one thread. The file is
+ * Writes batches as one Parquet file with statistics, a page index, Bloom filters and page CRCs. Confined to one thread. The file is
  * complete only after finishFile, and is not fsynced.
  */
 public final class BatchFileWriter implements Closeable {
@@ -100,9 +100,12 @@ public final class BatchFileWriter implements Closeable {
         }
         ByteSink scratch = new ByteSink();
         RowGroup rowGroup = new RowGroup(new ArrayList<>(), 0, bufferedRowCount).setFile_offset(output.getPosition());
+        List<@Nullable ChunkBloomFilter> bloomFilters = new ArrayList<>();
         for (ColumnBuffer buffer : buffers) {
             buffer.sealPage();
-            WrittenChunk chunk = new ChunkWriter(buffer.column, compression, scratch).writeChunk(buffer.pages, output);
+            ChunkWriter writer = new ChunkWriter(buffer.column, compression, scratch);
+            WrittenChunk chunk = writer.writeChunk(buffer.pages, output);
+            bloomFilters.add(writer.getBloomFilter());
             buffer.pages.clear();
             chunks.add(chunk);
             rowGroup.addToColumns(chunk.metadata());
@@ -110,6 +113,12 @@ public final class BatchFileWriter implements Closeable {
                     + chunk.metadata().getMeta_data().getTotal_uncompressed_size());
         }
         rowGroups.add(rowGroup.setTotal_compressed_size(output.getPosition() - rowGroup.getFile_offset()));
+        for (int index = 0; index < bloomFilters.size(); index++) {
+            ChunkBloomFilter filter = bloomFilters.get(index);
+            if (filter != null) {
+                filter.writeFilter(rowGroup.getColumns().get(index).getMeta_data(), output);
+            }
+        }
         rowCount += bufferedRowCount;
         bufferedRowCount = 0;
         bufferedBytes = 0;

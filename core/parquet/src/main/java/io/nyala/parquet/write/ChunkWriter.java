@@ -44,6 +44,7 @@ final class ChunkWriter {
     private final List<EncodedPage> encodedPages = new ArrayList<>();
     private final Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
     private byte[] compressedBytes = new byte[0];
+    private @Nullable ChunkBloomFilter bloomFilter;
 
     /** @param scratch may be reused for the next chunk */
     ChunkWriter(StoredColumn column, PageCompression compression, ByteSink scratch) {
@@ -87,11 +88,18 @@ final class ChunkWriter {
                 new ColumnChunk(0).setMeta_data(metadata), statistics.buildIndex(), new OffsetIndex(locations));
     }
 
+    /** Returns the filter of the chunk that was written, which belongs after the last chunk of its row group. */
+    @Nullable
+    ChunkBloomFilter getBloomFilter() {
+        return bloomFilter;
+    }
+
     private ChunkStatistics encodePages(List<PageContent> pages) {
         PageEncoder encoder = new PageEncoder(column, bodies);
         ChunkStatistics statistics = new ChunkStatistics(column, pages.getFirst());
         ChunkDictionary dictionary =
                 column.getPhysicalType() == Type.BOOLEAN ? null : ChunkDictionary.buildDictionary(pages);
+        bloomFilter = ChunkBloomFilter.buildFilter(column, pages, dictionary);
         if (dictionary != null) {
             encoder.writePlainValues(dictionary.entries());
             addPage(PageType.DICTIONARY_PAGE, 0, 0, Encoding.PLAIN)

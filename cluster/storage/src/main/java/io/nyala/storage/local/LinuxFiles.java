@@ -1,0 +1,117 @@
+package io.nyala.storage.local;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+
+/**
+ * The system calls that open and read a file only if the kernel has it in memory, which the JDK lacks. Each returns its
+ * result, or the negated errno. They go through syscall(2), since linking a function takes tens of milliseconds.
+ */
+final class LinuxFiles {
+    static final int MAX_READ_BYTES = 128 * 1024;
+    static final int EINTR = 4;
+    static final int EAGAIN = 11;
+
+    private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
+    private static final long SYS_CLOSE = IS_ARM ? 57 : 3;
+    private static final long SYS_LSEEK = IS_ARM ? 62 : 8;
+    private static final long SYS_PREADV2 = IS_ARM ? 286 : 327;
+    private static final long SYS_OPENAT2 = 437;
+
+    private static final long AT_FDCWD = -100;
+    private static final long O_CLOEXEC = 0x80000;
+    private static final long RESOLVE_CACHED = 0x20;
+    private static final long RWF_NOWAIT = 8;
+    private static final long SEEK_END = 2;
+
+    /** The layout of a thread's buffer: errno, then a struct open_how or iovec, then a path or the bytes read. */
+    private static final long ARGUMENT_OFFSET = 32;
+
+    private static final long OPEN_HOW_BYTES = 24;
+    private static final long DATA_OFFSET = 64;
+
+    private static final Charset PATH_CHARSET = Charset.forName(System.getProperty("native.encoding"));
+    private static final ThreadLocal<MemorySegment> BUFFER =
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(DATA_OFFSET + MAX_READ_BYTES, DATA_OFFSET));
+
+    /** True from Linux 5.12 on, unless a system call filter forbids openat2. */
+    static final boolean IS_AVAILABLE = System.getProperty("os.name").equals("Linux")
+            && (IS_ARM || System.getProperty("os.arch").equals("amd64"))
+            && canOpenRoot();
+
+    private LinuxFiles() {}
+
+    /** Returns a descriptor for reading. Unless mayBlock, it fails if a directory entry is not cached. */
+    static int openFile(Path path, boolean mayBlock) {
+        MemorySegment buffer = BUFFER.get();
+        byte[] name = path.toString().getBytes(PATH_CHARSET);
+        MemorySegment.copy(name, 0, buffer, JAVA_BYTE, DATA_OFFSET, name.length);
+        buffer.set(JAVA_BYTE, DATA_OFFSET + name.length, (byte) 0);
+        buffer.set(JAVA_LONG, ARGUMENT_OFFSET, O_CLOEXEC);
+        buffer.set(JAVA_LONG, ARGUMENT_OFFSET + Long.BYTES, 0);
+        buffer.set(JAVA_LONG, ARGUMENT_OFFSET + 2 * Long.BYTES, mayBlock ? 0 : RESOLVE_CACHED);
+        long address = buffer.address();
+        return (int) callSystem(
+                buffer, SYS_OPENAT2, AT_FDCWD, address + DATA_OFFSET, address + ARGUMENT_OFFSET, OPEN_HOW_BYTES, 0);
+    }
+
+    static long getSizeBytes(int descriptor) {
+        return callSystem(BUFFER.get(), SYS_LSEEK, descriptor, 0, SEEK_END, 0, 0);
+    }
+
+    /** Returns the number of bytes read, at most MAX_READ_BYTES. Unless mayBlock, it fails if the first is not cached. */
+    static int readBytes(int descriptor, long position, byte[] target, int offset, int length, boolean mayBlock) {
+        MemorySegment buffer = BUFFER.get();
+        buffer.set(JAVA_LONG, ARGUMENT_OFFSET, buffer.address() + DATA_OFFSET);
+        buffer.set(JAVA_LONG, ARGUMENT_OFFSET + Long.BYTES, Math.min(length, MAX_READ_BYTES));
+        long flags = mayBlock ? 0 : RWF_NOWAIT;
+        int result = (int)
+                callSystem(buffer, SYS_PREADV2, descriptor, buffer.address() + ARGUMENT_OFFSET, 1, position, flags);
+        MemorySegment.copy(buffer, JAVA_BYTE, DATA_OFFSET, target, offset, Math.max(0, result));
+        return result;
+    }
+
+    static void closeFile(int descriptor) {
+        callSystem(BUFFER.get(), SYS_CLOSE, descriptor, 0, 0, 0, 0);
+    }
+
+    private static boolean canOpenRoot() {
+        int descriptor = openFile(Path.of("/"), false);
+        if (descriptor >= 0) {
+            closeFile(descriptor);
+        }
+        return descriptor >= 0 || descriptor == -EAGAIN;
+    }
+
+    /** The fifth argument of the system call is 0: only preadv2 has one, the high half of a 32-bit position. */
+    private static long callSystem(
+            MemorySegment buffer, long number, long first, long second, long third, long fourth, long sixth) {
+        try {
+            long result = (long) Handle.SYSCALL.invokeExact(buffer, number, first, second, third, fourth, 0L, sixth);
+            return result < 0 ? -buffer.get(JAVA_INT, 0) : result;
+        } catch (Throwable e) {
+            throw new IllegalStateException("system call " + number + " could not be made", e);
+        }
+    }
+
+    /** Linked on first use, and so only on Linux, where errno is all of the captured state. */
+    private static final class Handle {
+        @SuppressWarnings("restricted")
+        static final MethodHandle SYSCALL = Linker.nativeLinker()
+                .downcallHandle(
+                        Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                        FunctionDescriptor.of(
+                                JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                        Linker.Option.firstVariadicArg(1),
+                        Linker.Option.captureCallState("errno"));
+    }
+}
