@@ -61,8 +61,7 @@ final class WindowBinder {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "DISTINCT, ORDER BY and WITHIN GROUP are not implemented for window functions");
-        } else if (options.ignoresNulls()) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "IGNORE NULLS is not supported");
+
         } else if (options.filter() != null
                 && FunctionRegistry.findKind(syntax.name()).orElseThrow() == FunctionKind.WINDOW) {
             throw new NyalaException(

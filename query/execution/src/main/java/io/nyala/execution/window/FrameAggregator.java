@@ -7,16 +7,13 @@ import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
-import io.nyala.execution.pipeline.Source;
 import io.nyala.function.Accumulator;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.FunctionRegistry;
-import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
-import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.ArrayDeque;
@@ -24,8 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates any aggregate over any frames in O(log n) per row. Level k of a segment tree holds the state of each aligned
@@ -42,8 +37,7 @@ final class FrameAggregator implements WindowEvaluator {
 
     private final AggregateFunction function;
 
-    /** For each input row, and for the end, the number of earlier rows that pass the filter; null without a filter. */
-    private final @Nullable IndexedRows filteredPositions;
+    private final FilteredRows filteredRows;
 
     /** Level 0 holds the arguments of the rows that pass the filter. */
     private final List<Level> levels = new ArrayList<>();
@@ -60,22 +54,8 @@ final class FrameAggregator implements WindowEvaluator {
         this.input = input;
         this.context = context;
         function = FunctionRegistry.getAggregate(call.name(), Columns.getTypes(call.arguments()));
-        int[] argumentIndexes =
-                call.arguments().stream().mapToInt(input::getColumnIndex).toArray();
-        Column filter = call.filter();
-        if (filter == null) {
-            filteredPositions = null;
-            levels.add(new Level(input.rows(), argumentIndexes));
-            return;
-        }
-        int inputRowCount = input.rows().getRowCount();
-        filteredPositions = countPassingRows(filter);
-        levels.add(storeLevel(Columns.getTypes(call.arguments()), inputRowCount, (firstRow, rowCount) -> {
-            int[] rows = new int[rowCount];
-            int passingCount = Batches.selectTrueRows(input.sliceColumn(filter, firstRow, rowCount), rowCount, rows);
-            Arrays.setAll(rows, index -> firstRow + rows[index]);
-            return new Batch(input.rows().gatherColumns(argumentIndexes, rows, passingCount), passingCount);
-        }));
+        filteredRows = FilteredRows.create(call, input, context);
+        levels.add(new Level(filteredRows.rows(), filteredRows.columnIndexes()));
     }
 
     @Override
@@ -85,32 +65,8 @@ final class FrameAggregator implements WindowEvaluator {
         }
     }
 
-    private IndexedRows countPassingRows(Column filter) {
-        int inputRowCount = input.rows().getRowCount();
-        AtomicLong passingCount = new AtomicLong();
-        return storeLevel(List.of(DataType.INTEGER), inputRowCount + 1, (firstRow, rowCount) -> {
-                    LongVector flags = (LongVector)
-                            input.sliceColumn(filter, firstRow, Math.min(rowCount, inputRowCount - firstRow));
-                    long[] positions = new long[rowCount];
-                    long position = passingCount.get();
-                    for (int index = 0; index < rowCount; index++) {
-                        positions[index] = position;
-                        position += index < flags.size() && !flags.isNull(index) ? flags.values()[index] : 0;
-                    }
-                    passingCount.set(position);
-                    return SegmentWriter.createIntegerBatch(positions, rowCount);
-                })
-                .rows();
-    }
-
-    /** Stores the batches that reader returns for consecutive ranges of rowCount rows. */
     private Level storeLevel(List<DataType> types, int rowCount, RangeSourceFactory.RangeReader reader) {
-        Source batches = new RangeSourceFactory(rowCount, true, reader).createSource();
-        IndexedRows rows = input.storage().storeRows(types, () -> {
-            context.checkCancellation();
-            return batches.pollBatch();
-        });
-        return new Level(rows, RowRanges.getRange(0, types.size()));
+        return new Level(input.storeRanges(types, rowCount, context, reader), RowRanges.getRange(0, types.size()));
     }
 
     private Vector evaluateFrames(int firstRow, int rowCount, States states) {
@@ -148,9 +104,7 @@ final class FrameAggregator implements WindowEvaluator {
 
     private int[] mapPositions(int[] positions, int[] frameRows, int frameCount) {
         int[] framePositions = ArrayGather.gatherInts(positions, frameRows, frameCount);
-        for (int frame = 0; filteredPositions != null && frame < frameCount; frame++) {
-            framePositions[frame] = filteredPositions.getInt(0, framePositions[frame]);
-        }
+        Arrays.setAll(framePositions, frame -> filteredRows.getPosition(framePositions[frame]));
         return framePositions;
     }
 

@@ -13,8 +13,8 @@ import io.nyala.vector.VectorBuilder;
 import java.util.Arrays;
 import java.util.List;
 
-/** The window functions that depend on the position of a row in its partition or frame, and on arguments. */
-record PositionFunctions(WindowCall call, WindowInput input) {
+/** The window functions that depend on the position of a row in its partition or frame, and on arguments. The filter of a call implements IGNORE NULLS. */
+record PositionFunctions(WindowCall call, WindowInput input, FilteredRows filteredRows) {
     private static final int NULL_RESULT = -1;
     private static final int DEFAULT_RESULT = -2;
 
@@ -54,12 +54,17 @@ record PositionFunctions(WindowCall call, WindowInput input) {
         int[] sourceRows = new int[rowCount];
         for (int index = 0; index < rowCount; index++) {
             int row = firstRow + index;
-            long sourceRow = row + sign * offsets.values()[index];
-            boolean isInside = sourceRow >= input.partitions().getStart(row)
-                    && sourceRow < input.partitions().getEnd(row);
-            sourceRows[index] = offsets.isNull(index) ? NULL_RESULT : isInside ? (int) sourceRow : outsideResult;
+            long distance = sign * offsets.values()[index];
+            int position = filteredRows.getPosition(row);
+            int nextPosition = filteredRows.getPosition(row + 1);
+            long sourceRow = (distance > 0 ? nextPosition - 1 : position) + distance;
+            boolean isInside = sourceRow
+                            >= filteredRows.getPosition(input.partitions().getStart(row))
+                    && sourceRow < filteredRows.getPosition(input.partitions().getEnd(row));
+            boolean isNull = offsets.isNull(index) || (distance == 0 && position == nextPosition);
+            sourceRows[index] = isNull ? NULL_RESULT : isInside ? (int) sourceRow : outsideResult;
         }
-        FlatVector values = gatherValues(sourceRows, firstRow);
+        FlatVector values = gatherValues(sourceRows);
         if (outsideResult == NULL_RESULT) {
             return values;
         }
@@ -88,14 +93,19 @@ record PositionFunctions(WindowCall call, WindowInput input) {
                         SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE, "argument of nth_value must be greater than zero");
             }
             for (FramePart part : parts) {
-                if (position < part.getLength(index)) {
-                    sourceRows[index] = isLast ? part.ends()[index] - 1 : part.starts()[index] + (int) position;
+                if (part.getLength(index) == 0) {
+                    continue;
+                }
+                int start = filteredRows.getPosition(part.starts()[index]);
+                int end = filteredRows.getPosition(part.ends()[index]);
+                if (position < end - start) {
+                    sourceRows[index] = isLast ? end - 1 : start + (int) position;
                     break;
                 }
-                position -= part.getLength(index);
+                position -= end - start;
             }
         }
-        return gatherValues(sourceRows, firstRow);
+        return gatherValues(sourceRows);
     }
 
     /** Returns the second argument, which defaults to 1. */
@@ -106,13 +116,23 @@ record PositionFunctions(WindowCall call, WindowInput input) {
         return (LongVector) values;
     }
 
-    /** Returns the first argument at sourceRows, and NULL where an entry is negative. Entry 0 is for firstRow. */
-    private FlatVector gatherValues(int[] sourceRows, int firstRow) {
+    /** Returns the first argument at sourceRows of filteredRows, and NULL where an entry is negative. */
+    private FlatVector gatherValues(int[] sourceRows) {
+        int validRow =
+                Arrays.stream(sourceRows).filter(row -> row >= 0).findFirst().orElse(NULL_RESULT);
+        if (validRow < 0) {
+            return ConstantVector.of(call.output().type(), null, sourceRows.length)
+                    .toFlat();
+        }
         int[] rows = new int[sourceRows.length];
         for (int index = 0; index < rows.length; index++) {
-            rows[index] = sourceRows[index] < 0 ? firstRow + index : sourceRows[index];
+            validRow = sourceRows[index] < 0 ? validRow : sourceRows[index];
+            rows[index] = validRow;
         }
-        FlatVector values = input.gatherColumn(call.arguments().getFirst(), rows);
+        FlatVector values = filteredRows
+                .rows()
+                .gatherColumns(new int[] {filteredRows.columnIndexes()[0]}, rows, rows.length)[0]
+                .toFlat();
         boolean[] nulls = new boolean[rows.length];
         boolean hasNull = false;
         for (int index = 0; index < rows.length; index++) {

@@ -27,9 +27,12 @@ interface WindowEvaluator {
                 ofFractions(
                         row -> peers.getEnd(row) - partitions.getStart(row),
                         row -> partitions.getEnd(row) - partitions.getStart(row));
-            case "ntile" -> new PositionFunctions(call, input)::evaluateNtile;
-            case "lag", "lead" -> new PositionFunctions(call, input)::evaluateShift;
-            case "first_value", "last_value", "nth_value" -> new PositionFunctions(call, input)::evaluateFrameValue;
+            case "ntile" ->
+                new PositionFunctions(call, input, FilteredRows.create(call, input, context))::evaluateNtile;
+            case "lag", "lead" ->
+                new PositionFunctions(call, input, FilteredRows.create(call, input, context))::evaluateShift;
+            case "first_value", "last_value", "nth_value" ->
+                new PositionFunctions(call, input, FilteredRows.create(call, input, context))::evaluateFrameValue;
             default -> new FrameAggregator(call, input, context);
         };
     }

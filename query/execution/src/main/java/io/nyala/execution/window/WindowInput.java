@@ -6,6 +6,7 @@ import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
+import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.sort.KeyChangeDetector;
 import io.nyala.function.expression.Expression.Column;
@@ -51,6 +52,16 @@ record WindowInput(WindowLayout layout, IndexedRows rows, Segments partitions, S
     /** Returns the rowCount values of column from firstRow. */
     FlatVector sliceColumn(Column column, int firstRow, int rowCount) {
         return gatherColumn(column, RowRanges.getRange(firstRow, rowCount));
+    }
+
+    /** Stores the batches that reader returns for consecutive ranges of rowCount rows. */
+    IndexedRows storeRanges(
+            List<DataType> types, int rowCount, NodeContext context, RangeSourceFactory.RangeReader reader) {
+        Source batches = new RangeSourceFactory(rowCount, true, reader).createSource();
+        return storage.storeRows(types, () -> {
+            context.checkCancellation();
+            return batches.pollBatch();
+        });
     }
 
     /** Returns a reader of the node's output rows, which is thread-safe if this input is. */

@@ -91,6 +91,9 @@ final class FormattingFunctions {
         return switch (row.getValue(0)) {
             case Double value ->
                 getNumberTemplate(row).formatFloat(value, row.getType(0).kind() == TypeKind.REAL);
+            case Long value
+            when row.getType(0).kind() == TypeKind.INTEGER ->
+                getNumberTemplate(row).formatInteger(value.intValue());
             case Long value -> getNumberTemplate(row).formatExact(BigDecimal.valueOf(value));
             default -> getNumberTemplate(row).formatExact(row.getNumeric(0));
         };

@@ -64,6 +64,11 @@ public final class NumberTemplate {
                 "cannot use \"PR\" and \"S\"/\"PL\"/\"MI\"/\"SG\" together");
     }
 
+    /** PostgreSQL prints an integer in scientific notation through a float. */
+    public String formatInteger(int value) {
+        return keywords.contains("EEEE") ? formatFloat(value, false) : formatExact(BigDecimal.valueOf(value));
+    }
+
     public String formatExact(BigDecimal value) {
         if (keywords.contains("EEEE")) {
             return formatScientific(value, false, RoundingMode.HALF_UP);

@@ -7,6 +7,10 @@ final class KnownDifferences {
     private KnownDifferences() {}
 
     static boolean isKnown(String sql, QueryOutcome expected, QueryOutcome actual) {
+        if (expected.errorMessage()
+                .matches("(?s).*function round\\((real|double precision), integer\\) does not exist.*")) {
+            return true; // Nyala has this overload.
+        }
         if (expected.isError() && actual.isError()) {
             // Of several errors in one call, either may be reported.
             return actual.sqlState().startsWith("22")
