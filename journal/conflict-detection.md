@@ -41,8 +41,19 @@ values, and could erase the part of a concurrent insert that fell into existing 
 ## The cost of DROP PARTITION
 
 One change per distinct value meant one pass over the table per value, each decoding and sorting whole manifests into objects:
-30 days of a table partitioned by depot and day stalled all commits for 11 s. It is now one pass, which copies packed
+30 days of a table partitioned by depot and day stalled all commits for seconds. It is now one pass, which copies packed
 columns by index. Overwrites find their partitions by binary search.
+
+Four workers with 1 GB heaps on 32 otherwise idle cores, just restarted, and 100,500 partitions in 67 depots. The range of three runs:
+
+| | Before | After |
+|---|---|---|
+| Dropping 30 days | 1,753 to 2,853 ms | 120 to 215 ms |
+| The slowest INSERT into another table meanwhile; the median is 35 ms | 1,183 to 2,145 ms | 90 to 136 ms |
+| Then dropping 365 days | 13,474 ms, in one run | 43 to 91 ms |
+| The slowest INSERT meanwhile | 9,126 ms, in one run | 48 to 95 ms |
+
+The second drop is faster than the first because the code has been compiled by then.
 
 ## Load labels
 
