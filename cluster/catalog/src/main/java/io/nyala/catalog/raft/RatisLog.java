@@ -139,6 +139,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
+    public int getCommonFeatureLevel() {
+        RaftReplica current = replica;
+        return current == null ? 0 : current.getBarrier().getCommonFeatureLevel();
+    }
+
+    @Override
     public boolean isCaughtUp() {
         RaftReplica current = replica;
         return current != null && current.getBarrier().isCaughtUp();

@@ -1,6 +1,7 @@
 package io.nyala.catalog.raft;
 
 import io.nyala.catalog.proto.ReplicaStatus;
+import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.fence.RecoveryState;
 import java.util.Collections;
 import java.util.Comparator;
@@ -91,6 +92,15 @@ public final class VotingBarrier {
      */
     public synchronized Map<String, RecoveryState> getReplicaStates(long leaderTerm) {
         return collectStates(peerStatuses, leaderTerm);
+    }
+
+    /** Returns the highest feature level that every replica supports as of the last statuses, or 0 if one was silent. */
+    public synchronized int getCommonFeatureLevel() {
+        return peerStatuses.size() < replicaNames.size() - 1
+                ? 0
+                : peerStatuses.values().stream()
+                        .mapToInt(ReplicaStatus::getSupportedFeatureLevel)
+                        .reduce(FeatureLevel.SUPPORTED, Math::min);
     }
 
     public synchronized ReplicaStatus.Builder createStatus(long currentTerm, TermIndex ownLastEntry, boolean serving) {

@@ -28,6 +28,9 @@ public interface ReplicatedLog {
     /** Returns the state of every replica, by address. For a leader, those that do not follow it are SILENT. */
     Map<String, RecoveryState> getReplicaStates();
 
+    /** Returns the highest feature level that every replica is known to support. */
+    int getCommonFeatureLevel();
+
     /** Whether this replica's state is CONTINUOUS. */
     boolean isCaughtUp();
 

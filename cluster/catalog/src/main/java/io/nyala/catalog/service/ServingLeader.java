@@ -16,8 +16,10 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.Scheduler;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,6 +116,7 @@ final class ServingLeader {
         updateWitnesses();
         if (workers.getTicksSinceReset() % EXPIRY_TICK_COUNT == 0 && runningExpiry.isDone()) {
             MetadataState state = runtime.store().getState();
+            raiseFeatureLevel(state);
             OptionalLong purgeVersion = expiryTracker.findPurgeVersion(state);
             List<Long> writeIds = expiryTracker.findAbandonedWrites(state, workers);
             if (purgeVersion.isPresent()) {
@@ -168,6 +171,23 @@ final class ServingLeader {
             runtime.log().awaitFullReplication().thenRun(() -> acknowledgeable.complete(null));
         }
         return acknowledgeable;
+    }
+
+    private void raiseFeatureLevel(MetadataState state) {
+        int replicaLevel = runtime.log().getCommonFeatureLevel();
+        if (replicaLevel > state.getFeatureLevel()) {
+            Map<String, Integer> workerLevels = workers.listWorkers().stream()
+                    .collect(Collectors.toMap(
+                            WorkerRegistry.Worker::getName,
+                            worker -> worker.connection().isOpen()
+                                    ? worker.report().getSupportedFeatureLevel()
+                                    : 0));
+            int level = FeatureLevelPlanner.findCommonLevel(state, replicaLevel, workerLevels);
+            if (level > state.getFeatureLevel()) {
+                LOG.info("Raising the feature level from {} to {}", state.getFeatureLevel(), level);
+                runningExpiry = runtime.log().appendOperations(List.of(new Operation.RaiseFeatureLevel(level)));
+            }
+        }
     }
 
     private void updateWitnesses() {

@@ -7,6 +7,7 @@ import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;
 import io.nyala.vector.VectorBuilder;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import io.nyala.parquet.footer.ValueFormat;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.TypeKind;
+import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
 import java.util.List;
 import java.util.Objects;

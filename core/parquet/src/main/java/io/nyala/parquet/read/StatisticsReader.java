@@ -14,6 +14,7 @@ import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.PhysicalType;
 import io.nyala.vector.TypeKind;
+import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

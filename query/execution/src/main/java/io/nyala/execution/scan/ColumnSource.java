@@ -6,11 +6,11 @@ import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
-import io.nyala.parquet.read.ValueBounds;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +63,7 @@ final class ColumnSource {
         if (constant == null) {
             return getReader().getBounds(rowGroup);
         }
-        return constantValue == null ? ValueBounds.ONLY_NULL : ValueBounds.UNKNOWN;
+        return ValueBounds.ofValue(constantValue);
     }
 
     List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {

@@ -2,18 +2,19 @@ package io.nyala.execution.scan;
 
 import io.nyala.execution.filter.RuntimeFilter;
 import io.nyala.execution.pipeline.OperatorContext;
-import io.nyala.execution.scan.BoundsPruning.Outcome;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.RowFilter;
+import io.nyala.function.bounds.BoundsEvaluator;
+import io.nyala.function.bounds.BoundsEvaluator.Outcome;
 import io.nyala.function.expression.Expression;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.RowGroup;
-import io.nyala.parquet.read.ValueBounds;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.RowRanges;
+import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,13 @@ final class RowGroupScanner {
 
         final ScanPredicate predicate;
         final RowFilter filter;
+
+        @Nullable
+        Expression boundsCondition;
+
+        @Nullable
+        BoundsEvaluator boundsEvaluator;
+
         long inputRowCount;
         long outputRowCount;
 
@@ -62,7 +70,9 @@ final class RowGroupScanner {
     }
 
     private final ScanProgram program;
+    private final EvaluationContext context;
     private final ColumnSource[] columns;
+    private final ValueBounds[] columnBounds;
     private final List<Step> steps = new ArrayList<>();
     private final List<Step> activeSteps = new ArrayList<>();
 
@@ -83,6 +93,8 @@ final class RowGroupScanner {
     RowGroupScanner(ScanProgram program, EvaluationContext context) {
         this.program = program;
         columns = program.scanColumns.stream().map(ColumnSource::new).toArray(ColumnSource[]::new);
+        this.context = context;
+        columnBounds = new ValueBounds[columns.length];
         lastUses = new int[columns.length];
         for (ScanPredicate predicate : program.rowPredicates) {
             steps.add(new Step(predicate, predicate.compileFilter(program.columns, context)));
@@ -112,9 +124,11 @@ final class RowGroupScanner {
         steps.sort(Comparator.comparingDouble(Step::getRank));
         activeSteps.clear();
         for (Step step : steps) {
-            Outcome outcome = BoundsPruning.evaluateCondition(
-                    getCurrentCondition(step.predicate),
-                    column -> columns[program.columns.indexOf(column)].getBounds(rowGroup));
+            BoundsEvaluator evaluator = getBoundsEvaluator(step);
+            for (int columnIndex : evaluator.getUsedColumnIndexes()) {
+                columnBounds[columnIndex] = columns[columnIndex].getBounds(rowGroup);
+            }
+            Outcome outcome = evaluator.evaluateCondition(columnBounds);
             if (outcome == Outcome.NO_ROW) {
                 prunedRowCount += rowGroup.rowCount();
                 return;
@@ -132,7 +146,7 @@ final class RowGroupScanner {
             maxStepRowCount = Math.min(maxStepRowCount, column.getMaxBatchRowCount(rowGroup));
         }
         if (rowGroup.rowCount() >= MIN_PAGE_INDEX_ROW_COUNT) {
-            activeSteps.forEach(step -> prunePages(step.predicate, source, rowGroup));
+            activeSteps.forEach(step -> prunePages(getBoundsEvaluator(step), source, rowGroup));
             skipPrunedRows();
         }
     }
@@ -206,23 +220,29 @@ final class RowGroupScanner {
         }
     }
 
-    private void prunePages(ScanPredicate predicate, ParquetInput source, RowGroup rowGroup) {
-        if (predicate.columnIndexes().length == 1 && predicate.isReorderable()) {
-            Expression condition = getCurrentCondition(predicate);
-            for (ValueBounds.OfPage page : columns[predicate.columnIndexes()[0]].readPageBounds(source, rowGroup)) {
-                if (BoundsPruning.evaluateCondition(condition, _ -> page.bounds()) == Outcome.NO_ROW) {
+    private void prunePages(BoundsEvaluator evaluator, ParquetInput source, RowGroup rowGroup) {
+        if (evaluator.getUsedColumnIndexes().length == 1) {
+            int columnIndex = evaluator.getUsedColumnIndexes()[0];
+            for (ValueBounds.OfPage page : columns[columnIndex].readPageBounds(source, rowGroup)) {
+                columnBounds[columnIndex] = page.bounds();
+                if (evaluator.evaluateCondition(columnBounds) == Outcome.NO_ROW) {
                     skippedRows.addRange(page.firstRow(), page.endRow());
                 }
             }
         }
     }
 
-    /** A runtime filter may have become stricter since the scan started. */
-    private Expression getCurrentCondition(ScanPredicate predicate) {
-        RuntimeFilter filter = predicate.runtimeFilter();
-        return filter == null
-                ? predicate.condition()
-                : filter.getCondition(program.columns.get(predicate.columnIndexes()[0]));
+    /** A runtime filter may have become stricter since the last call. */
+    private BoundsEvaluator getBoundsEvaluator(Step step) {
+        RuntimeFilter filter = step.predicate.runtimeFilter();
+        Expression condition = filter == null || !filter.isDynamic()
+                ? step.predicate.condition()
+                : filter.getCondition(program.columns.get(step.predicate.columnIndexes()[0]));
+        if (step.boundsEvaluator == null || !condition.equals(step.boundsCondition)) {
+            step.boundsCondition = condition;
+            step.boundsEvaluator = new BoundsEvaluator(condition, program.columns, context);
+        }
+        return step.boundsEvaluator;
     }
 
     private void skipPrunedRows() {

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.common.NyalaException;
 import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.RowFilter;
+import io.nyala.function.bounds.BoundsEvaluator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Or;
@@ -21,6 +22,7 @@ import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
+import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,10 +94,17 @@ public final class PartitionPruner {
 
     private void addMatchingFiles(PrunedScan result, Expression condition, Map<Column, Integer> keyIndexes) {
         List<Column> columns = List.copyOf(Expressions.getColumns(condition));
-        KeyRangeFilter rangeFilter = new KeyRangeFilter(keyIndexes);
+        BoundsEvaluator evaluator = new BoundsEvaluator(condition, columns, context.evaluationContext());
         RowFilter rowFilter = ExpressionCompiler.compileFilter(condition, columns, context.evaluationContext());
         for (Manifest manifest : result.getTable().getManifests()) {
-            if (!rangeFilter.mayMatch(condition, manifest)) {
+            ValueBounds[] bounds = columns.stream()
+                    .map(keyIndexes::get)
+                    .map(keyIndex -> ValueBounds.ofRange(
+                            manifest.getKeyMinimum(keyIndex),
+                            manifest.getKeyMaximum(keyIndex),
+                            manifest.hasNullKey(keyIndex)))
+                    .toArray(ValueBounds[]::new);
+            if (evaluator.evaluateCondition(bounds) == BoundsEvaluator.Outcome.NO_ROW) {
                 continue;
             }
             Vector[] keys = new Vector[columns.size()];

@@ -146,6 +146,11 @@ final class SimulatedRaft implements ReplicatedLog {
     }
 
     @Override
+    public int getCommonFeatureLevel() {
+        return barrier.getCommonFeatureLevel();
+    }
+
+    @Override
     public boolean isCaughtUp() {
         return barrier.isCaughtUp();
     }

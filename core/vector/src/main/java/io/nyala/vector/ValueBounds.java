@@ -1,5 +1,6 @@
-package io.nyala.parquet.read;
+package io.nyala.vector;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,21 @@ public record ValueBounds(
         @Nullable Object minimum, @Nullable Object maximum, boolean mayHaveNull, boolean mayHaveValue) {
     public static final ValueBounds UNKNOWN = new ValueBounds(null, null, true, true);
     public static final ValueBounds ONLY_NULL = new ValueBounds(null, null, true, false);
+
+    /** @param minimum a boxed value, or null if there are only NULLs */
+    public static ValueBounds ofRange(@Nullable Object minimum, @Nullable Object maximum, boolean mayHaveNull) {
+        return minimum == null || maximum == null
+                ? ONLY_NULL
+                : new ValueBounds(convertToBound(minimum), convertToBound(maximum), mayHaveNull, true);
+    }
+
+    public static ValueBounds ofValue(@Nullable Object value) {
+        return ofRange(value, value, false);
+    }
+
+    public static Object convertToBound(Object value) {
+        return value instanceof String text ? ByteString.copyFromUtf8(text) : value;
+    }
 
     /** The bounds of the rows firstRow to endRow - 1 of a row group. */
     public record OfPage(int firstRow, int endRow, ValueBounds bounds) {}

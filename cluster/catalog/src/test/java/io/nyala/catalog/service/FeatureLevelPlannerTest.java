@@ -1,0 +1,41 @@
+package io.nyala.catalog.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.WorkerLifecycle;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FeatureLevelPlannerTest {
+    private final MetadataSnapshot state = MetadataSnapshot.empty()
+            .withUncommitted(List.of(
+                    new Operation.SetWitnesses(List.of("witness")),
+                    new Operation.RegisterReplicaSet(List.of("holder"))));
+
+    @Test
+    void oldestNodeDecides() {
+        assertThat(FeatureLevelPlanner.findCommonLevel(state, 4, Map.of("witness", 4, "holder", 5)))
+                .isEqualTo(4);
+        assertThat(FeatureLevelPlanner.findCommonLevel(state, 3, Map.of("witness", 4, "holder", 4)))
+                .isEqualTo(3);
+        assertThat(FeatureLevelPlanner.findCommonLevel(state, 4, Map.of("witness", 4, "holder", 4, "new", 2)))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void silentWorkerBlocksUntilItIsRemoved() {
+        MetadataSnapshot removed =
+                state.withUncommitted(List.of(new Change.SetWorkerLifecycle("holder", WorkerLifecycle.REMOVED)));
+
+        assertThat(FeatureLevelPlanner.findCommonLevel(state, 4, Map.of("holder", 4)))
+                .isZero();
+        assertThat(FeatureLevelPlanner.findCommonLevel(state, 4, Map.of("witness", 4)))
+                .isZero();
+        assertThat(FeatureLevelPlanner.findCommonLevel(removed, 4, Map.of("witness", 4)))
+                .isEqualTo(4);
+    }
+}
