@@ -5,12 +5,14 @@ import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.NodeIdentity;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** The metadata of the warm-up's private tables, which no other node sees and nothing stores. */
@@ -18,11 +20,12 @@ final class MemoryMetadataService implements MetadataService {
     private static final int FIRST_ID = 100_000;
 
     private final AtomicInteger lastId = new AtomicInteger(FIRST_ID);
-    private final AtomicReference<MetadataSnapshot> snapshot = new AtomicReference<>(MetadataSnapshot.empty());
+    private volatile MetadataState state =
+            MetadataState.INITIAL.withUncommitted(MetadataState.createBootstrapChanges("admin", null));
 
     @Override
     public MetadataSnapshot getSnapshot() {
-        return Objects.requireNonNull(snapshot.get());
+        return state;
     }
 
     @Override
@@ -42,17 +45,19 @@ final class MemoryMetadataService implements MetadataService {
     }
 
     @Override
-    public long beginWrite(Duration timeout) {
-        return lastId.incrementAndGet();
+    public synchronized long beginWrite(Duration timeout) {
+        commitChanges(List.of(new Operation.BeginWrite(new NodeIdentity("warm-up", 0))), List.of(), false);
+        return state.getNextWriteId() - 1;
     }
 
     @Override
-    public CommitResult commitChanges(
+    public synchronized CommitResult commitChanges(
             List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
-        return new CommitResult(
-                snapshot.updateAndGet(current -> current.withUncommitted(changes))
-                        .getVersion(),
-                false);
+        MetadataEditor editor = new MetadataEditor(state);
+        changes.forEach(editor::applyChange);
+        writeIds.forEach(writeId -> editor.applyChange(new Operation.CloseWrite(writeId)));
+        state = editor.finish().state();
+        return new CommitResult(state.getVersion(), false);
     }
 
     @Override
