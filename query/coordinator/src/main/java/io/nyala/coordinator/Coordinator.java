@@ -2,6 +2,7 @@ package io.nyala.coordinator;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.admission.WorkerMemory;
 import io.nyala.coordinator.attempt.QueryRunner;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
@@ -9,8 +10,8 @@ import io.nyala.coordinator.client.SessionProvider;
 import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.Session;
-import io.nyala.coordinator.session.StatementMemory;
 import io.nyala.coordinator.setting.RoleSettings;
+import io.nyala.coordinator.spool.SpoolDirectory;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.execution.ExecutionConfig;
@@ -37,19 +38,31 @@ public final class Coordinator implements SessionProvider {
             FileStore fileStore,
             ExecutionEngine engine,
             ExecutionConfig executionConfig,
-            Path spoolDirectory) {
+            Path spoolDirectory,
+            long spoolLimitBytes) {
+        WorkerMemory memory = WorkerMemory.createQuotas(engine.getMemoryPool());
         services = new Services(
                 metadata,
                 membership,
                 fileStore,
-                new QueryRunner(transport, membership, metadata, engine, spoolDirectory),
+                new QueryRunner(
+                        transport,
+                        membership,
+                        metadata,
+                        engine,
+                        memory,
+                        new SpoolDirectory(spoolDirectory, memory.results(), spoolLimitBytes)),
                 new QueryHistory(transport, membership),
-                new StatementMemory(Runtime.getRuntime().maxMemory() / 4),
+                memory,
                 executionConfig.queryMemoryLimitBytes());
     }
 
     public QueryRunner getQueryRunner() {
         return services.runner();
+    }
+
+    public WorkerMemory getMemory() {
+        return services.memory();
     }
 
     public QueryHistory getQueryHistory() {

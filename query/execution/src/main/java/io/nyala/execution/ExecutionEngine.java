@@ -27,12 +27,17 @@ public final class ExecutionEngine implements AutoCloseable {
         spillManager = new SpillManager(config.spill(), config.threadCount());
     }
 
-    /** Starts this node's part of a query attempt, and returns at once. Errors arrive through the handle. */
     public QueryHandle startQuery(List<FragmentAssignment> assignments, EvaluationContext evaluationContext) {
+        return startQuery(assignments, evaluationContext, QueryShare.DEFAULT);
+    }
+
+    /** Starts this node's part of a query attempt, and returns at once. Errors arrive through the handle. */
+    public QueryHandle startQuery(
+            List<FragmentAssignment> assignments, EvaluationContext evaluationContext, QueryShare share) {
         QueryExecution query = new QueryExecution(
-                scheduler.createQueue(),
+                scheduler.createQueue(share.roleId(), share.isBackground()),
                 memoryPool,
-                config.queryMemoryLimitBytes(),
+                Math.min(config.queryMemoryLimitBytes(), share.memoryLimitBytes()),
                 spillManager,
                 runningQueries::remove);
         runningQueries.add(query);
@@ -53,7 +58,7 @@ public final class ExecutionEngine implements AutoCloseable {
     }
 
     public long getReservedBytes() {
-        return memoryPool.getReservedBytes();
+        return memoryPool.getQueryBytes();
     }
 
     /** Returns the size of the open spill files. */

@@ -31,6 +31,19 @@ final class WorkerMetrics {
                 coordinator.getQueryRunner().getReceivedStartCount());
         metrics.addGauge("nyala_runnable_tasks", "Tasks that wait for a query thread", engine.getRunnableTaskCount());
         metrics.addGauge("nyala_query_memory_bytes", "Memory that fragments have reserved", engine.getReservedBytes());
+        metrics.addGauge(
+                "nyala_buffer_memory_bytes",
+                "Memory that buffers outside operators have reserved",
+                "quota",
+                coordinator.getMemory().getUsedBytes());
+        metrics.addGauge(
+                "nyala_permits",
+                "Large queries that hold a permit on this worker",
+                coordinator.getQueryRunner().getPermitCount());
+        metrics.addGauge(
+                "nyala_spool_bytes",
+                "Disk space of spooled results and COPY input",
+                coordinator.getQueryRunner().getSpools().getDiskBytes());
         metrics.addGauge("nyala_query_memory_limit_bytes", "The setting query-memory", engine.getMemoryLimitBytes());
     }
 

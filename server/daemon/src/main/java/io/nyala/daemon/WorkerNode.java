@@ -93,7 +93,9 @@ final class WorkerNode implements Node {
                 storage,
                 engine,
                 executionConfig,
-                dataDirectory.resolve("spool"));
+                dataDirectory.resolve("spool"),
+                settings.findValue(Setting.SPOOL_LIMIT)
+                        .orElse(Files.getFileStore(dataDirectory).getUsableSpace() / 4));
         StatementLog statementLog = new StatementLog(settings.getValue(Setting.SLOW_STATEMENT_THRESHOLD));
         coordinator.getQueryHistory().setCompletionListener(query -> {
             queryMetrics.recordQuery(query);
@@ -136,7 +138,8 @@ final class WorkerNode implements Node {
         PgServerConfig config = new PgServerConfig(
                 address,
                 tls == null ? null : tls.createJdkServerContext(),
-                context.settings.getValue(Setting.MAX_CONNECTIONS));
+                context.settings.getValue(Setting.MAX_CONNECTIONS),
+                coordinator.getMemory().messages());
         try {
             sqlServer = context.addResource(PgServer.start(config, authenticator, coordinator));
         } catch (IOException e) {

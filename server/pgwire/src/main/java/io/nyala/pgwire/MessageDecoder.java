@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.IntConsumer;
 
 /** Splits a byte stream into messages. Memory grows with the bytes received, never with a declared length. */
 final class MessageDecoder {
@@ -27,10 +28,17 @@ final class MessageDecoder {
     }
 
     FrontendMessage readMessage(int maxByteCount) throws IOException {
+        return readMessage(maxByteCount, _ -> {});
+    }
+
+    /** @param lengthListener called before a body other than CopyData is read */
+    FrontendMessage readMessage(int maxByteCount, IntConsumer lengthListener) throws IOException {
         if (remainingCopyBytes == 0) {
             char type = (char) input.readUnsignedByte();
             if (type != 'd') {
-                return new FrontendMessage(type, readBody(readBodyLength(maxByteCount)));
+                int length = readBodyLength(maxByteCount);
+                lengthListener.accept(length);
+                return new FrontendMessage(type, readBody(length));
             }
             remainingCopyBytes = readBodyLength(Integer.MAX_VALUE);
         }

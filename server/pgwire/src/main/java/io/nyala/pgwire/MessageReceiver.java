@@ -6,6 +6,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 
@@ -13,15 +14,20 @@ import java.time.Duration;
 final class MessageReceiver {
     private static final int SOCKET_BUFFER_BYTES = 16 << 10;
 
+    /** A client that stops inside a large message would keep its memory from others. */
+    private static final Duration LARGE_MESSAGE_SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
     /** @param receivedNanos a System.nanoTime value, which is the same for all messages of one socket read */
     record Arrival(FrontendMessage message, long receivedNanos) {}
 
     private final Socket socket;
+    private final MessageMemory memory;
     private final InputStream input;
     private final MessageDecoder decoder;
     private long lastReadNanos;
 
-    MessageReceiver(Socket socket) throws IOException {
+    MessageReceiver(Socket socket, MessageMemory memory) throws IOException {
+        this.memory = memory;
         this.socket = socket;
         input = new BufferedInputStream(new TimedInputStream(socket.getInputStream()), SOCKET_BUFFER_BYTES);
         decoder = new MessageDecoder(input);
@@ -48,12 +54,30 @@ final class MessageReceiver {
 
     Arrival receiveMessage() {
         try {
-            FrontendMessage message = decoder.readMessage(MessageDecoder.MAX_MESSAGE_BYTES);
+            FrontendMessage message = decoder.readMessage(MessageDecoder.MAX_MESSAGE_BYTES, this::reserveBody);
+            if (MessageMemory.isCounted(message.getLength())) {
+                setReadTimeout(Duration.ZERO);
+            }
             return new Arrival(message, lastReadNanos);
         } catch (IOException e) {
             throw ConnectionException.ofLostConnection();
         } catch (OutOfMemoryError e) {
             throw new ConnectionException(SqlState.OUT_OF_MEMORY, "out of memory while receiving a message");
+        }
+    }
+
+    private void reserveBody(int length) {
+        if (MessageMemory.isCounted(length)) {
+            memory.reserveMessage(length);
+            setReadTimeout(LARGE_MESSAGE_SILENCE_TIMEOUT);
+        }
+    }
+
+    private void setReadTimeout(Duration timeout) {
+        try {
+            socket.setSoTimeout((int) timeout.toMillis());
+        } catch (SocketException _) {
+            throw ConnectionException.ofLostConnection();
         }
     }
 

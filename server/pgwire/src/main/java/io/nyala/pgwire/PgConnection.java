@@ -32,6 +32,7 @@ final class PgConnection {
     private final ConnectionRegistry registry;
     private final ConnectionRegistry.BackendKey key;
     private final Executor requestExecutor;
+    private final MessageMemory messageMemory;
     private volatile @Nullable MessageQueue queue;
     private volatile @Nullable ClientSession session;
     private volatile boolean isShutdownRequested;
@@ -41,7 +42,9 @@ final class PgConnection {
             StartupHandler startupHandler,
             SessionProvider sessionProvider,
             ConnectionRegistry registry,
-            Executor requestExecutor) {
+            Executor requestExecutor,
+            MessageMemory messageMemory) {
+        this.messageMemory = messageMemory;
         this.requestExecutor = requestExecutor;
         this.plainSocket = plainSocket;
         this.startupHandler = startupHandler;
@@ -69,7 +72,10 @@ final class PgConnection {
                 Optional<StartupHandler.Login> login = startupHandler.authenticateClient(request, writer);
                 authentication.complete(true);
                 if (login.isPresent()) {
-                    runSession(login.get(), new MessageQueue(new MessageReceiver(request.socket())), writer);
+                    runSession(
+                            login.get(),
+                            new MessageQueue(new MessageReceiver(request.socket(), messageMemory)),
+                            writer);
                 }
             } catch (RuntimeException e) {
                 writer.writeError("FATAL", QueryProtocol.toClientError(e));
@@ -82,6 +88,7 @@ final class PgConnection {
         } finally {
             authentication.complete(false);
             closeSocket();
+            messageMemory.close();
             registry.removeConnection(key);
         }
     }
@@ -152,6 +159,7 @@ final class PgConnection {
                 return false;
             }
             protocol.handleMessage(message);
+            messageMemory.releaseMessage(message);
             if (isShutdownRequested && protocol.isIdle()) {
                 break;
             }

@@ -2,6 +2,7 @@ package io.nyala.pgwire;
 
 import io.nyala.coordinator.client.SessionProvider;
 import io.nyala.coordinator.security.Authenticator;
+import io.nyala.execution.memory.MemoryQuota;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
@@ -25,6 +26,7 @@ public final class PgServer implements AutoCloseable {
     private final ConnectionRegistry registry;
     private final StartupHandler startupHandler;
     private final SessionProvider sessionProvider;
+    private final MemoryQuota messageQuota;
 
     /** Its threads end when idle, so it needs no shutdown. */
     private final Executor requestExecutor = Executors.newCachedThreadPool(
@@ -37,6 +39,7 @@ public final class PgServer implements AutoCloseable {
             SessionProvider sessionProvider) {
         this.serverSocket = serverSocket;
         this.sessionProvider = sessionProvider;
+        messageQuota = config.messageQuota();
         registry = new ConnectionRegistry(config.maxConnectionCount());
         startupHandler = new StartupHandler(config.tlsContext(), authenticator, registry);
     }
@@ -89,7 +92,12 @@ public final class PgServer implements AutoCloseable {
         while (!serverSocket.isClosed()) {
             try {
                 PgConnection connection = new PgConnection(
-                        serverSocket.accept(), startupHandler, sessionProvider, registry, requestExecutor);
+                        serverSocket.accept(),
+                        startupHandler,
+                        sessionProvider,
+                        registry,
+                        requestExecutor,
+                        new MessageMemory(messageQuota));
                 Thread.ofVirtual().name("pgwire-session").start(connection::serveClient);
             } catch (IOException e) {
                 if (!serverSocket.isClosed()) {

@@ -147,7 +147,7 @@ final class AdmittedQuery {
                         node -> QueryCost.computeNodeBytes(request.resources(), node.getFragmentIds(), nodeCounts)));
     }
 
-    private static boolean isReserved(Admission admission) {
+    static boolean isReserved(Admission admission) {
         return admission == Admission.RESERVED || admission == Admission.EXCLUSIVE;
     }
 }

@@ -7,9 +7,11 @@ import io.nyala.coordinator.admission.AdmissionController;
 import io.nyala.coordinator.admission.CongestionMonitor;
 import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.admission.PermitServer;
+import io.nyala.coordinator.admission.WorkerMemory;
 import io.nyala.coordinator.history.TrackedQuery;
 import io.nyala.coordinator.spool.SpoolDirectory;
 import io.nyala.execution.ExecutionEngine;
+import io.nyala.execution.QueryShare;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.MetadataService;
@@ -18,7 +20,7 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.worker.FragmentHost;
 import io.nyala.worker.HostServices;
 import io.nyala.worker.exchange.ExchangeService;
-import java.nio.file.Path;
+import io.nyala.worker.proto.ResourceRequest;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,8 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class QueryRunner {
     /** The catalog keeps removed files for longer than this, so a pinned snapshot stays readable. */
     public static final Duration MAX_QUERY_TIME = Duration.ofHours(1);
-
-    private static final int SPOOL_HEAP_DIVISOR = 16;
 
     /** Until a worker has run this many attempts, cold code can congest a cluster at a rate that it then sustains. */
     private static final int COLD_START_COUNT = 200;
@@ -49,7 +49,8 @@ public final class QueryRunner {
             MembershipService membership,
             MetadataService metadata,
             ExecutionEngine engine,
-            Path spoolDirectory) {
+            WorkerMemory memory,
+            SpoolDirectory spools) {
         int processorCount = Runtime.getRuntime().availableProcessors();
         this.membership = membership;
         this.metadata = metadata;
@@ -57,13 +58,14 @@ public final class QueryRunner {
         this.permits = new PermitServer(transport, engine.getMemoryLimitBytes(), engine.getThreadCount());
         this.host = new FragmentHost(new HostServices(
                 transport,
-                (fragments, assignment) ->
-                        permits.startAttempt(assignment, () -> engine.startQuery(fragments, assignment.context())),
-                new ExchangeService(transport),
+                (fragments, assignment) -> permits.startAttempt(
+                        assignment,
+                        () -> engine.startQuery(fragments, assignment.context(), getShare(assignment.resources()))),
+                new ExchangeService(transport, memory.createExchangeMemory(permits::getGrantedCount)),
                 loadMeter::recordDemand,
                 Thread::startVirtualThread));
         this.runtime = new AttemptRuntime(transport, membership, host, processorCount);
-        this.spools = new SpoolDirectory(spoolDirectory, Runtime.getRuntime().maxMemory() / SPOOL_HEAP_DIVISOR);
+        this.spools = spools;
         AdmissionController admission = new AdmissionController(
                 MonotonicClock.SYSTEM, processorCount, () -> LoadMeter.isClusterSaturated(membership.getView()));
         this.admissionServices =
@@ -96,6 +98,10 @@ public final class QueryRunner {
         return host.getAttemptCount();
     }
 
+    public int getPermitCount() {
+        return permits.getGrantedCount();
+    }
+
     public SpoolDirectory getSpools() {
         return spools;
     }
@@ -110,6 +116,14 @@ public final class QueryRunner {
 
     public int getQueuedQueryCount() {
         return admissionServices.queuedCount().get();
+    }
+
+    /** A query that had to wait for its permits runs in the long lane from its start. */
+    private static QueryShare getShare(ResourceRequest resources) {
+        return new QueryShare(
+                resources.getRoleId(),
+                AdmittedQuery.isReserved(resources.getAdmission()),
+                resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes());
     }
 
     /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each heartbeat. */

@@ -7,12 +7,17 @@ import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.setting.Setting;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
+import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.vector.DataType;
+import java.lang.ref.SoftReference;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +25,13 @@ import org.jspecify.annotations.Nullable;
  * PostgreSQL, its literals keep the time zone and time of its preparation, and a change of search_path prepares it again.
  */
 public final class PreparedStatement {
-    private final @Nullable ParsedStatement parsed;
+    private static final int OVERHEAD_BYTES = 1024;
+    private static final int TREE_BYTES_PER_CHARACTER = 16;
+
+    /** Gives null for text without a statement. */
+    private Supplier<@Nullable ParsedStatement> parsedSupplier;
+
+    private long retainedBytes;
     private final List<DataType> declaredTypes;
     private @Nullable StatementDescription description;
     private @Nullable Preparation preparation;
@@ -29,7 +40,11 @@ public final class PreparedStatement {
 
     /** @param parsed null for text without a statement */
     public PreparedStatement(@Nullable ParsedStatement parsed, List<DataType> leadingTypes) {
-        this.parsed = parsed;
+        parsedSupplier = () -> parsed;
+        retainedBytes = OVERHEAD_BYTES
+                + (parsed == null
+                        ? 0
+                        : (long) TREE_BYTES_PER_CHARACTER * parsed.text().length());
         declaredTypes = new ArrayList<>(leadingTypes);
         while (parsed != null && declaredTypes.size() < parsed.parameterCount()) {
             declaredTypes.add(DataType.UNKNOWN);
@@ -37,7 +52,26 @@ public final class PreparedStatement {
     }
 
     public @Nullable ParsedStatement getParsedStatement() {
-        return parsed;
+        return parsedSupplier.get();
+    }
+
+    /** Lets the garbage collector drop the syntax tree, which is then parsed again from sql. */
+    void retainOnlyText(String sql) {
+        AtomicReference<SoftReference<ParsedStatement>> tree =
+                new AtomicReference<>(new SoftReference<>(getParsedStatement()));
+        retainedBytes = OVERHEAD_BYTES + (long) sql.length();
+        parsedSupplier = () -> {
+            ParsedStatement parsed = Objects.requireNonNull(tree.get()).get();
+            if (parsed == null) {
+                parsed = SqlParser.parseStatements(sql).getFirst();
+                tree.set(new SoftReference<>(parsed));
+            }
+            return parsed;
+        };
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes;
     }
 
     /** Analyzes the statement only if a type has to be inferred. */
@@ -91,6 +125,7 @@ public final class PreparedStatement {
     }
 
     private StatementDescription describeStatement(Session session) {
+        ParsedStatement parsed = getParsedStatement();
         if (parsed == null) {
             return new StatementDescription(replaceUnknownTypes(declaredTypes), null);
         }

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.admission.WorkerMemory;
 import io.nyala.coordinator.attempt.QueryRunner;
 import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.health.MembershipService;
@@ -17,5 +18,5 @@ public record Services(
         FileStore fileStore,
         QueryRunner runner,
         QueryHistory history,
-        StatementMemory statementMemory,
+        WorkerMemory memory,
         long queryMemoryBytes) {}

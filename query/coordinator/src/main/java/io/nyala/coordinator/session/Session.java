@@ -40,11 +40,11 @@ public final class Session implements ClientSession {
     private final SessionSettings settings;
     private final SessionFence fence;
     private final CatalogCalls catalogCalls;
+    private final SessionMemory memory;
     private final Cancellation cancellation = new Cancellation();
     private final StatementRegistry statements = new StatementRegistry();
     private final PortalRegistry portals = new PortalRegistry();
     private @Nullable Transaction transaction;
-    private long reservedBytes;
 
     /** When the last message that names a statement arrived: the value of statement_timestamp, and of now in a new transaction. */
     private long statementMicros = getNowMicros();
@@ -59,6 +59,7 @@ public final class Session implements ClientSession {
         this.commandFactory = commandFactory;
         this.channel = channel;
         roleId = role.id();
+        memory = new SessionMemory(services.memory());
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
         fence = new SessionFence(services.metadata(), settings);
         catalogCalls = new CatalogCalls(services.metadata(), System::nanoTime);
@@ -90,11 +91,14 @@ public final class Session implements ClientSession {
                     SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
         PreparedStatement statement = new PreparedStatement(parsed.isEmpty() ? null : parsed.getFirst(), declaredTypes);
+        if (!parsed.isEmpty()) {
+            statement.retainOnlyText(sql);
+        }
         checkTransactionUsable(statement);
         if (!statementName.isEmpty()) {
             statement.getDescription(this);
         }
-        statements.addStatement(statementName, statement);
+        addStatement(statementName, statement);
     }
 
     @Override
@@ -204,6 +208,7 @@ public final class Session implements ClientSession {
         rollbackTransaction();
         portals.closeAll();
         finishRequest();
+        memory.setRetainedBytes(0);
     }
 
     public int getRoleId() {
@@ -212,6 +217,17 @@ public final class Session implements ClientSession {
 
     public SessionSettings getSettings() {
         return settings;
+    }
+
+    /** Throws if the statement has a name and the worker's sessions retain too much. */
+    public void addStatement(String statementName, PreparedStatement statement) {
+        if (!statementName.isEmpty() && isOverMemoryQuota()) {
+            throw new NyalaException(
+                            SqlState.OUT_OF_MEMORY,
+                            "out of memory: the prepared statements of this worker's sessions exceed their quota")
+                    .withHint("Deallocate prepared statements that are no longer needed.");
+        }
+        statements.addStatement(statementName, statement);
     }
 
     public StatementRegistry getStatements() {
@@ -304,6 +320,11 @@ public final class Session implements ClientSession {
         }
     }
 
+    boolean isOverMemoryQuota() {
+        updateRetainedBytes();
+        return memory.isOverQuota();
+    }
+
     SessionFence getFence() {
         return fence;
     }
@@ -355,18 +376,26 @@ public final class Session implements ClientSession {
 
     /** The memory of the syntax tree stays reserved until the request ends or the next text is parsed. */
     private List<ParsedStatement> parseStatements(String sql) {
-        releaseStatementMemory();
-        reservedBytes = services.statementMemory().reserveBytes(sql);
+        memory.reserveStatement(sql, grant -> {
+            cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
+            cancellation.awaitResult(grant);
+        });
         return SqlParser.parseStatements(sql);
     }
 
-    private void releaseStatementMemory() {
-        services.statementMemory().releaseBytes(reservedBytes);
-        reservedBytes = 0;
+    private void updateRetainedBytes() {
+        long byteCount = statements.getRetainedBytes();
+        if (transaction != null) {
+            for (InsertBuffer buffer : transaction.getInsertBuffers().values()) {
+                byteCount += buffer.getByteCount();
+            }
+        }
+        memory.setRetainedBytes(byteCount);
     }
 
     private void finishRequest() {
-        releaseStatementMemory();
+        memory.releaseStatement();
+        updateRetainedBytes();
         portals.setScriptPortals(List.of());
         cancellation.finishRequest();
     }

@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A session's prepared statements. Those of the protocol and of PREPARE share one namespace. */
@@ -10,6 +11,7 @@ public final class StatementRegistry {
     private static final int MAX_STATEMENT_COUNT = 10_000;
 
     private final Map<String, PreparedStatement> statements = new HashMap<>();
+    private long retainedBytes;
 
     /** The empty name replaces the unnamed statement. */
     public void addStatement(String name, PreparedStatement statement) {
@@ -22,7 +24,9 @@ public final class StatementRegistry {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a session can have at most " + MAX_STATEMENT_COUNT + " prepared statements");
         }
+        removeStatement(name);
         statements.put(name, statement);
+        retainedBytes += statement.getRetainedBytes();
     }
 
     public PreparedStatement getStatement(String name) {
@@ -35,10 +39,17 @@ public final class StatementRegistry {
     }
 
     public void removeStatement(String name) {
-        statements.remove(name);
+        PreparedStatement removed = statements.remove(name);
+        retainedBytes -= removed == null ? 0 : removed.getRetainedBytes();
     }
 
     public void removeNamedStatements() {
-        statements.keySet().removeIf(name -> !name.isEmpty());
+        List.copyOf(statements.keySet()).stream()
+                .filter(name -> !name.isEmpty())
+                .forEach(this::removeStatement);
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes;
     }
 }

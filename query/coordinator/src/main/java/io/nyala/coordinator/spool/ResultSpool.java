@@ -112,7 +112,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         isClosed = true;
         memoryBatches.clear();
         extents.clear();
-        directory.releaseMemory(memoryBytes);
+        directory.memory.addBytes(-memoryBytes);
         memoryBytes = 0;
         file.close();
     }
@@ -122,7 +122,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         if (isClosed
                 || !extents.isEmpty()
                 || memoryBytes + byteCount > MAX_MEMORY_BYTES
-                || !directory.reserveMemory(byteCount)) {
+                || !directory.memory.tryAcquire(byteCount)) {
             return false;
         }
         memoryBatches.add(batch);

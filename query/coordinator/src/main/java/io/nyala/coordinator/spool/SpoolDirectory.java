@@ -3,6 +3,7 @@ package io.nyala.coordinator.spool;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
+import io.nyala.execution.memory.MemoryQuota;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -12,27 +13,23 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Creates the spools of one worker, and bounds the heap and the disk space that they hold together. Thread-safe. */
 public final class SpoolDirectory {
-    public static final long DEFAULT_DISK_LIMIT_BYTES = 64L << 30;
+
     private static final int WRITER_THREAD_COUNT = 4;
 
     private final Path directory;
-    private final AtomicLong availableMemoryBytes;
+    final MemoryQuota memory;
     private final long diskLimitBytes;
     private final AtomicLong diskBytes = new AtomicLong();
     private final Executor writeExecutor;
 
-    public SpoolDirectory(Path directory, long memoryLimitBytes) {
-        this(
-                directory,
-                memoryLimitBytes,
-                DEFAULT_DISK_LIMIT_BYTES,
-                ThreadPools.createOnDemandPool("spool", WRITER_THREAD_COUNT));
+    public SpoolDirectory(Path directory, MemoryQuota memory, long diskLimitBytes) {
+        this(directory, memory, diskLimitBytes, ThreadPools.createOnDemandPool("spool", WRITER_THREAD_COUNT));
     }
 
     /** Spool files are unlinked as soon as they are open, so directory holds nothing after a crash. */
-    SpoolDirectory(Path directory, long memoryLimitBytes, long diskLimitBytes, Executor writeExecutor) {
+    SpoolDirectory(Path directory, MemoryQuota memory, long diskLimitBytes, Executor writeExecutor) {
         this.directory = directory;
-        this.availableMemoryBytes = new AtomicLong(memoryLimitBytes);
+        this.memory = memory;
         this.diskLimitBytes = diskLimitBytes;
         this.writeExecutor = writeExecutor;
     }
@@ -48,18 +45,6 @@ public final class SpoolDirectory {
 
     public long getDiskBytes() {
         return diskBytes.get();
-    }
-
-    boolean reserveMemory(long byteCount) {
-        if (availableMemoryBytes.addAndGet(-byteCount) >= 0) {
-            return true;
-        }
-        releaseMemory(byteCount);
-        return false;
-    }
-
-    void releaseMemory(long byteCount) {
-        availableMemoryBytes.addAndGet(byteCount);
     }
 
     void reserveDisk(long byteCount) {

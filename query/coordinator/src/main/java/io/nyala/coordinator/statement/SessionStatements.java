@@ -31,7 +31,7 @@ final class SessionStatements {
                 prepare.statement(),
                 prepare.parameterTypes().stream().map(Analyzer::resolveType).toList());
         statement.getDescription(session);
-        session.getStatements().addStatement(prepare.name(), statement);
+        session.addStatement(prepare.name(), statement);
         return CommandResult.ofTag("PREPARE");
     }
 

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.admission.WorkerMemory;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.coordinator.statement.Commands;
+import io.nyala.execution.memory.MemoryPool;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.CommitResult;
@@ -157,6 +159,7 @@ class SessionVisibilityTest {
                         commits.add(arguments[0]);
                         yield commitOutcome.get();
                     }
+                    case "announceChanges" -> null;
                     default -> throw new AssertionError("unexpected call of " + method);
                 });
         ClientChannel channel = createFake(ClientChannel.class, (_, method, _) -> switch (method.getName()) {
@@ -164,8 +167,14 @@ class SessionVisibilityTest {
             case "getProcessId" -> 1;
             default -> null;
         });
-        Services services =
-                new Services(metadata, null, null, null, new QueryHistory(transport, null), new StatementMemory(0), 0);
+        Services services = new Services(
+                metadata,
+                null,
+                null,
+                null,
+                new QueryHistory(transport, null),
+                WorkerMemory.createQuotas(new MemoryPool(1 << 20)),
+                0);
         return new Session(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.memory.MemoryQuota;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InputSpoolTest {
     private static final int CHUNK_BYTES = 128 << 10;
     private static final int CAPACITY_BYTES = 4 * CHUNK_BYTES;
+
+    private static final MemoryQuota NO_MEMORY = new MemoryQuota(new MemoryPool(1L << 40), "results", 0);
 
     @TempDir
     Path directory;
@@ -40,7 +44,7 @@ class InputSpoolTest {
     void returnsTheInputOnceOrRepeatedlyIfItFits(int length) throws IOException {
         byte[] input = new byte[length];
         new Random(length).nextBytes(input);
-        SpoolDirectory spools = new SpoolDirectory(directory, 0);
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE);
         try (InputSpool spool = new InputSpool(new ByteArrayInputStream(input), spools, CAPACITY_BYTES)) {
             spool.getBufferedFuture(Long.MAX_VALUE).join();
 
@@ -63,7 +67,8 @@ class InputSpoolTest {
             }
         };
         InputStream source = new SequenceInputStream(new ByteArrayInputStream(new byte[2 * CHUNK_BYTES]), failing);
-        try (InputSpool spool = new InputSpool(source, new SpoolDirectory(directory, 0), CAPACITY_BYTES)) {
+        try (InputSpool spool =
+                new InputSpool(source, new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE), CAPACITY_BYTES)) {
             assertThatThrownBy(spool.getBufferedFuture(Long.MAX_VALUE)::join)
                     .hasMessageContaining("the client has gone");
             assertThatThrownBy(spool.openStream()::readAllBytes).hasMessage("the client has gone");

@@ -3,6 +3,8 @@ package io.nyala.coordinator.spool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import java.io.IOException;
@@ -18,12 +20,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ResultSpoolTest {
     private static final List<DataType> TYPES = List.of(DataType.BIGINT);
+    private static final MemoryQuota NO_MEMORY = new MemoryQuota(new MemoryPool(1L << 40), "results", 0);
     private static final List<DataType> TEXT_TYPES = List.of(DataType.TEXT);
     private static final Batch TEXT_BATCH = Batch.fromRows(TEXT_TYPES, List.of(List.of("x".repeat(100_000))));
 
     @Test
     void keepsTheOrderAcrossMemoryAndDiskAndLeavesNoFile(@TempDir Path directory) {
-        SpoolDirectory spools = new SpoolDirectory(directory, 1000);
+        MemoryQuota memory = new MemoryQuota(new MemoryPool(1L << 40), "results", 1000);
+        SpoolDirectory spools = new SpoolDirectory(directory, memory, Long.MAX_VALUE);
         List<Object> values = new ArrayList<>();
         try (ResultSpool spool = spools.createSpool()) {
             for (long value = 0; value < 100; value++) {
@@ -36,14 +40,14 @@ class ResultSpoolTest {
         assertThat(values)
                 .isEqualTo(java.util.stream.LongStream.range(0, 100).boxed().toList());
         assertThat(directory).isEmptyDirectory();
-        assertThat(spools.reserveMemory(1000)).isTrue();
+        assertThat(memory.getUsedBytes()).isZero();
         assertThat(spools.getDiskBytes()).isZero();
     }
 
     @Test
     void aSlowDiskMakesTheSinkUnwritableWithoutBlockingItsCaller(@TempDir Path directory) {
         Queue<Runnable> writes = new ArrayDeque<>();
-        try (ResultSpool spool = new SpoolDirectory(directory, 0, Long.MAX_VALUE, writes::add).createSpool()) {
+        try (ResultSpool spool = new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE, writes::add).createSpool()) {
             while (spool.getWritableFuture().isDone()) {
                 spool.broadcastBatch(TEXT_BATCH);
             }
@@ -61,7 +65,8 @@ class ResultSpoolTest {
     @Test
     void aFailedWriteFailsTheWriterAndLosesNoBatch(@TempDir Path directory) throws IOException {
         Path notADirectory = Files.createFile(directory.resolve("file"));
-        try (ResultSpool spool = new SpoolDirectory(notADirectory, 0, Long.MAX_VALUE, Runnable::run).createSpool()) {
+        try (ResultSpool spool =
+                new SpoolDirectory(notADirectory, NO_MEMORY, Long.MAX_VALUE, Runnable::run).createSpool()) {
             spool.broadcastBatch(TEXT_BATCH);
 
             assertThat(spool.getWritableFuture()).isCompletedExceptionally();
@@ -71,7 +76,7 @@ class ResultSpoolTest {
 
     @Test
     void allSpoolsShareOneDiskLimit(@TempDir Path directory) {
-        SpoolDirectory spools = new SpoolDirectory(directory, 0, 150_000, Runnable::run);
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, 150_000, Runnable::run);
         try (ResultSpool second = spools.createSpool()) {
             try (ResultSpool first = spools.createSpool()) {
                 first.broadcastBatch(TEXT_BATCH);

@@ -50,12 +50,27 @@ public final class MemoryPool {
         return new QueryMemory(this, Math.min(queryLimitBytes, account.limitBytes), failureHandler);
     }
 
+    /** Returns a pinned reservation whose growth never fails. Its holder bounds it. */
+    MemoryReservation createSharedReservation(String ownerName) {
+        QueryMemory holder = registerQuery(account.limitBytes, _ -> {});
+        holder.isShared = true;
+        return holder.createReservation(ownerName);
+    }
+
     public long getLimitBytes() {
         return account.limitBytes;
     }
 
     public synchronized long getReservedBytes() {
         return account.reservedBytes;
+    }
+
+    /** Returns the reserved bytes without those of any MemoryQuota. */
+    public synchronized long getQueryBytes() {
+        return queries.stream()
+                .filter(query -> !query.isShared)
+                .mapToLong(query -> query.account.reservedBytes)
+                .sum();
     }
 
     /** Returns the reserved bytes that cannot be revoked. */
@@ -72,7 +87,7 @@ public final class MemoryPool {
     void updateCharge(MemoryReservation reservation) {
         changeAccounts(reservation.query, actions -> {
             long deltaBytes = reservation.computeCharge() - reservation.chargedBytes;
-            if (deltaBytes > 0 && reservation.revoker == null) {
+            if (deltaBytes > 0 && reservation.revoker == null && !reservation.query.isShared) {
                 checkPinnedGrowth(reservation, deltaBytes, actions);
             }
             chargeReservation(reservation);
@@ -288,7 +303,7 @@ public final class MemoryPool {
         for (QueryMemory other : queries) {
             if (other.isEvicted) {
                 excessBytes -= other.account.getPinnedBytes();
-            } else if (other.account.getPinnedBytes() >= largestBytes) {
+            } else if (!other.isShared && other.account.getPinnedBytes() >= largestBytes) {
                 largest = other;
                 largestBytes = other.account.getPinnedBytes();
             }
@@ -306,22 +321,22 @@ public final class MemoryPool {
     }
 
     private static NyalaException createQueryLimitError(MemoryReservation reservation) {
-        return createError(
-                reservation.ownerName,
-                "the query needs more than its limit of %d MiB on one worker for data that cannot be spilled",
-                reservation.query.account.limitBytes);
+        return new NyalaException(
+                SqlState.OUT_OF_MEMORY,
+                formatError(
+                        reservation.ownerName,
+                        "the query needs more than its limit of %d MiB on one worker for data that cannot be spilled",
+                        reservation.query.account.limitBytes));
     }
 
     private NyalaException createPoolError(String ownerName) {
-        return createError(
+        return new MemoryContentionException(formatError(
                 ownerName,
                 "the queries on one worker need more than %d MiB for data that cannot be spilled, and this is the largest",
-                account.limitBytes);
+                account.limitBytes));
     }
 
-    private static NyalaException createError(String ownerName, String reasonFormat, long byteCount) {
-        return new NyalaException(
-                SqlState.OUT_OF_MEMORY,
-                "out of memory in " + ownerName + ": " + reasonFormat.formatted(byteCount >> 20));
+    private static String formatError(String ownerName, String reasonFormat, long byteCount) {
+        return "out of memory in " + ownerName + ": " + reasonFormat.formatted(byteCount >> 20);
     }
 }

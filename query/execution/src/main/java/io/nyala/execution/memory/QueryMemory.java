@@ -15,6 +15,9 @@ public final class QueryMemory implements AutoCloseable {
     final Set<MemoryReservation> revocableReservations = new HashSet<>();
     CompletableFuture<Void> revocationFuture = MemoryPool.READY;
     long peakBytes;
+    /** Whether this is the account of a MemoryQuota, which cannot fail. */
+    boolean isShared;
+
     boolean isEvicted;
     boolean isClosed;
     volatile boolean exceedsGrantLimit;

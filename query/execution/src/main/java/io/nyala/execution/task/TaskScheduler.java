@@ -102,10 +102,6 @@ public final class TaskScheduler implements AutoCloseable {
         this.threadCount = threadCount;
     }
 
-    public QueryQueue createQueue() {
-        return createQueue(0, false);
-    }
-
     /** @param isBackground whether the query yields to short ones from its start */
     public QueryQueue createQueue(int roleId, boolean isBackground) {
         return new QueryQueue(roleId, isBackground);

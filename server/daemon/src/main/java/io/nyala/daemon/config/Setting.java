@@ -181,7 +181,7 @@ public record Setting<T>(
             ValueParsers::parseSize,
             null,
             EnumSet.of(WORKER),
-            "The memory that all fragments on this worker may hold together. Default: half of the Java heap.");
+            "The memory that all queries, loads and sessions on this worker may hold together. Default: half of the Java heap.");
     public static final Setting<Path> SPILL_DIRECTORY = define(
             "spill-directory",
             "DIRECTORY",
@@ -196,6 +196,13 @@ public record Setting<T>(
             null,
             EnumSet.of(WORKER),
             "The disk space that all queries on this worker may spill to together. 0 turns spilling off. Default: half of the space that is free at startup.");
+    public static final Setting<Long> SPOOL_LIMIT = define(
+            "spool-limit",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "The disk space that the query results and the COPY input on this worker may take together. Default: a quarter of the space that is free at startup.");
     public static final Setting<Long> SPILL_THRESHOLD = define(
             "spill-threshold",
             "SIZE",

@@ -146,7 +146,8 @@ public final class WarmUp implements AutoCloseable {
                     store,
                     engines.getLast(),
                     EXECUTION_CONFIG,
-                    directory.resolve(worker.name()));
+                    directory.resolve(worker.name()),
+                    Long.MAX_VALUE);
             sessions.add(new LocalSession(coordinator, "admin"));
         }
     }

@@ -9,6 +9,8 @@ import io.nyala.coordinator.attempt.QueryResult;
 import io.nyala.coordinator.attempt.QuerySupervisor;
 import io.nyala.coordinator.attempt.RunOptions;
 import io.nyala.coordinator.spool.SpoolDirectory;
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.health.FailureDetectorConfig;
 import io.nyala.health.MembershipClient;
 import io.nyala.rpc.Registration;
@@ -48,7 +50,8 @@ final class QueryCluster {
     final List<String> scanningWorkerNames = new ArrayList<>();
 
     private final Map<String, Worker> workers = new TreeMap<>();
-    private final SpoolDirectory spools = new SpoolDirectory(Path.of("unused"), Long.MAX_VALUE);
+    private final SpoolDirectory spools = new SpoolDirectory(
+            Path.of("unused"), new MemoryQuota(new MemoryPool(1L << 40), "results", Long.MAX_VALUE), 0);
 
     QueryCluster(long seed, int workerCount) {
         simulator = new Simulator(seed);

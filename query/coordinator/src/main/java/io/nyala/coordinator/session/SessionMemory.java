@@ -1,0 +1,105 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.admission.WorkerMemory;
+import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.parser.ParserLimits;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One session's charges to the quotas of its worker. Confined to the session's thread. */
+final class SessionMemory {
+    private static final int MIN_COUNTED_LENGTH = 64 << 10;
+
+    /** A value of a VALUES list has two tokens, and takes about 60 bytes when parsed and more when analyzed. */
+    private static final int BYTES_PER_TOKEN = 80;
+
+    private static final int BYTES_PER_CHARACTER = 4;
+
+    /** Another session can hold its statement's memory for as long as its client takes to end the request. */
+    private static final Duration STATEMENT_WAIT_TIMEOUT = Duration.ofMinutes(5);
+
+    /** A session may retain this much whatever the others hold. */
+    private static final long GUARANTEED_BYTES = 256 << 10;
+
+    private final WorkerMemory quotas;
+    private long statementBytes;
+    private long retainedBytes;
+
+    SessionMemory(WorkerMemory quotas) {
+        this.quotas = quotas;
+    }
+
+    /**
+     * Reserves the memory of the syntax tree of sql, in place of that of the previous statement.
+     *
+     * @param waiter called only if the memory is not free; waits for its argument, or throws
+     */
+    void reserveStatement(String sql, Consumer<CompletableFuture<Void>> waiter) {
+        releaseStatement();
+        if (sql.length() < MIN_COUNTED_LENGTH) {
+            return;
+        }
+        long byteCount = estimateStatementBytes(sql);
+        MemoryQuota quota = quotas.statements();
+        if (byteCount > quota.getLimitBytes()) {
+            throw createStatementError(byteCount);
+        }
+        CompletableFuture<Void> grant = quota.acquireWhenAvailable(byteCount);
+        try {
+            if (!grant.isDone()) {
+                waiter.accept(
+                        grant.copy().completeOnTimeout(null, STATEMENT_WAIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+            }
+        } finally {
+            statementBytes = grant.cancel(false) ? 0 : byteCount;
+        }
+        if (statementBytes == 0) {
+            throw createStatementError(byteCount);
+        }
+    }
+
+    void releaseStatement() {
+        if (statementBytes > 0) {
+            quotas.statements().addBytes(-statementBytes);
+            statementBytes = 0;
+        }
+    }
+
+    /** Charges what the session keeps between requests. */
+    void setRetainedBytes(long byteCount) {
+        if (byteCount != retainedBytes) {
+            quotas.sessions().addBytes(byteCount - retainedBytes);
+            retainedBytes = byteCount;
+        }
+    }
+
+    /** Whether the sessions of this worker retain too much, and this one more than it is guaranteed. */
+    boolean isOverQuota() {
+        return retainedBytes > GUARANTEED_BYTES
+                && quotas.sessions().getUsedBytes() > quotas.sessions().getLimitBytes();
+    }
+
+    private static long estimateStatementBytes(String sql) {
+        long symbolCount = sql.chars()
+                .filter(character -> character < 128 && character > ' ' && !Character.isLetterOrDigit(character))
+                .count();
+        return (long) BYTES_PER_CHARACTER * sql.length()
+                + BYTES_PER_TOKEN * Math.min(2 * symbolCount, ParserLimits.MAX_TOKEN_COUNT);
+    }
+
+    private NyalaException createStatementError(long byteCount) {
+        MemoryQuota quota = quotas.statements();
+        return new NyalaException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: the statement's text needs about %d MiB, and %d of this worker's %d MiB for statements are free"
+                                .formatted(
+                                        byteCount >> 20,
+                                        (quota.getLimitBytes() - quota.getUsedBytes()) >> 20,
+                                        quota.getLimitBytes() >> 20))
+                .withHint("Send shorter statements, or load rows with COPY.");
+    }
+}
