@@ -1,5 +1,6 @@
 package io.nyala.execution.scan;
 
+import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
@@ -14,6 +15,7 @@ import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One scan column in the current file: a stored column, a partition value, or NULL if the file predates the column. */
@@ -68,6 +70,15 @@ final class ColumnSource {
 
     List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {
         return constant == null ? getReader().readPageBounds(input, rowGroup) : List.of();
+    }
+
+    /** Returns false if a Bloom filter proves that the row group has none of keys. */
+    boolean mayContainAny(ParquetInput input, RowGroup rowGroup, FlatVector keys) {
+        return constant != null || getReader().mayContainAny(input, rowGroup, keys);
+    }
+
+    CompletableFuture<?> fetchNextPages() {
+        return constant == null ? getReader().fetchNextPages() : Pipeline.READY;
     }
 
     void openRowGroup(ParquetInput input, RowGroup rowGroup) {

@@ -8,6 +8,7 @@ import io.nyala.function.bounds.BoundsEvaluator;
 import io.nyala.function.bounds.BoundsEvaluator.Outcome;
 import io.nyala.function.expression.Expression;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.PendingReadException;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.vector.Batch;
@@ -21,11 +22,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads row groups with late materialization: each predicate decodes its columns only for the rows that passed the
- * previous ones, and the other output columns are decoded last. Confined to one thread at a time.
+ * previous ones, and the other output columns are decoded last. A method that throws PendingReadException has changed
+ * nothing, and is called again. Confined to one thread at a time.
  */
 final class RowGroupScanner {
     /** The rows examined per step while the filter is selective, so that batches do not become tiny. */
@@ -79,16 +82,21 @@ final class RowGroupScanner {
     /** For each column, the index of the last of activeSteps that reads it; beyond all of them for an output. */
     private final int[] lastUses;
 
+    /** A row passes only if it has a key of some lookup in each list. */
+    private final List<List<KeyLookup>> keyLookups = new ArrayList<>();
+
     private final RowRangeSet skippedRows = new RowRangeSet();
     private int[] passedIndexes = new int[0];
     private int[] survivingRows = new int[0];
     private @Nullable ParquetInput input;
+    private @Nullable RowGroup openRowGroup;
     private int nextRow;
     private int endRow;
     private int maxStepRowCount;
     private boolean isSelective;
     private long examinedRowCount;
     private long prunedRowCount;
+    private long filteredRowCount;
 
     RowGroupScanner(ScanProgram program, EvaluationContext context) {
         this.program = program;
@@ -98,6 +106,7 @@ final class RowGroupScanner {
         lastUses = new int[columns.length];
         for (ScanPredicate predicate : program.rowPredicates) {
             steps.add(new Step(predicate, predicate.compileFilter(program.columns, context)));
+            keyLookups.addAll(KeyLookup.findLookups(predicate.condition(), program.columns));
         }
     }
 
@@ -140,14 +149,24 @@ final class RowGroupScanner {
                 activeSteps.add(step);
             }
         }
+        for (List<KeyLookup> alternatives : keyLookups) {
+            if (alternatives.stream()
+                    .noneMatch(
+                            lookup -> columns[lookup.columnIndex()].mayContainAny(source, rowGroup, lookup.keys()))) {
+                filteredRowCount += rowGroup.rowCount();
+                return;
+            }
+        }
+        skippedRows.clearRanges();
+        if (rowGroup.rowCount() >= MIN_PAGE_INDEX_ROW_COUNT) {
+            activeSteps.forEach(step -> prunePages(getBoundsEvaluator(step), source, rowGroup));
+        }
         startRows(rowGroup.rowCount());
+        skipPrunedRows();
+        openRowGroup = rowGroup;
         for (ColumnSource column : columns) {
             column.openRowGroup(source, rowGroup);
             maxStepRowCount = Math.min(maxStepRowCount, column.getMaxBatchRowCount(rowGroup));
-        }
-        if (rowGroup.rowCount() >= MIN_PAGE_INDEX_ROW_COUNT) {
-            activeSteps.forEach(step -> prunePages(getBoundsEvaluator(step), source, rowGroup));
-            skipPrunedRows();
         }
     }
 
@@ -162,9 +181,14 @@ final class RowGroupScanner {
         int stepRowCount = isSelective ? maxStepRowCount : Math.min(maxStepRowCount, Batch.TARGET_ROW_COUNT);
         int rowCount = Math.min(
                 stepRowCount - firstRow % stepRowCount, Math.min(endRow, skippedRows.getNextStart()) - firstRow);
+        Batch batch = decodeRows(firstRow, rowCount);
         nextRow += rowCount;
         examinedRowCount += rowCount;
         skipPrunedRows();
+        return batch;
+    }
+
+    private @Nullable Batch decodeRows(int firstRow, int rowCount) {
         Vector[] vectors = new Vector[columns.length];
         int[] rows = RowRanges.getSequence(rowCount);
         int selectedCount = rowCount;
@@ -203,13 +227,15 @@ final class RowGroupScanner {
         if (prunedRowCount > 0) {
             context.addToCounter("rows pruned by statistics", prunedRowCount);
         }
+        if (filteredRowCount > 0) {
+            context.addToCounter("rows pruned by Bloom filters", filteredRowCount);
+        }
     }
 
     private void startRows(int rowCount) {
         nextRow = 0;
         endRow = rowCount;
         maxStepRowCount = WIDE_STEP_ROW_COUNT;
-        skippedRows.clearRanges();
         for (int stepIndex = 0; stepIndex < activeSteps.size(); stepIndex++) {
             for (int columnIndex : activeSteps.get(stepIndex).predicate.columnIndexes()) {
                 lastUses[columnIndex] = stepIndex;
@@ -269,11 +295,26 @@ final class RowGroupScanner {
     }
 
     private void loadColumns(int[] columnIndexes, Vector[] vectors, int firstRow, int[] rows, int selectedCount) {
-        for (int index : columnIndexes) {
-            if (vectors[index] == null) {
-                vectors[index] = columns[index].readRows(firstRow, rows, selectedCount);
+        try {
+            for (int index : columnIndexes) {
+                if (vectors[index] == null) {
+                    vectors[index] = columns[index].readRows(firstRow, rows, selectedCount);
+                }
             }
+        } catch (PendingReadException e) {
+            throw restartAfterFetch(columnIndexes, e.getFuture());
         }
+    }
+
+    /** Fetches the columns in parallel, and rewinds all readers, since some have advanced past the step's first row. */
+    private PendingReadException restartAfterFetch(int[] columnIndexes, CompletableFuture<?> missedRead) {
+        CompletableFuture<?> fetches = CompletableFuture.allOf(Arrays.stream(columnIndexes)
+                .mapToObj(index -> columns[index].fetchNextPages())
+                .toArray(CompletableFuture<?>[]::new));
+        for (ColumnSource column : columns) {
+            column.openRowGroup(Objects.requireNonNull(input), Objects.requireNonNull(openRowGroup));
+        }
+        return new PendingReadException(CompletableFuture.allOf(fetches, missedRead));
     }
 
     /** Narrows the decoded columns that are still needed to the passed rows, and returns the new selection. */

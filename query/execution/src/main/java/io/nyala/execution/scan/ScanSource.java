@@ -6,6 +6,7 @@ import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.scan.ScanQueue.Piece;
+import io.nyala.parquet.PendingReadException;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.local.OpenFile;
@@ -25,8 +26,10 @@ final class ScanSource implements Source {
     private @Nullable RowGroupScanner scanner;
     private @Nullable MemoryReservation reservation;
     private @Nullable Piece piece;
-    private @Nullable CompletableFuture<OpenFile> remoteFile;
+    private @Nullable CompletableFuture<OpenFile> pendingFile;
     private @Nullable OpenFile file;
+    private CompletableFuture<?> pendingRead = Pipeline.READY;
+    private long diskWaitCount;
     private boolean isFinished;
 
     ScanSource(ScanQueue queue, FileStore store, ScanProgram program, OperatorContext context) {
@@ -38,16 +41,24 @@ final class ScanSource implements Source {
 
     @Override
     public @Nullable Batch pollBatch() {
-        if (scanner == null || !scanner.hasRows()) {
-            if (rowGroups.isEmpty() && !openNextPiece()) {
-                return null;
-            }
-            RowGroup rowGroup = rowGroups.poll();
-            if (rowGroup != null) {
-                getScanner().openRowGroup(rowGroup);
-            }
+        if (!pendingRead.isDone()) {
+            return null;
         }
-        return getScanner().hasRows() ? getScanner().readBatch() : null;
+        try {
+            if (scanner == null || !scanner.hasRows()) {
+                if (rowGroups.isEmpty() && !openNextPiece()) {
+                    return null;
+                } else if (!rowGroups.isEmpty()) {
+                    getScanner().openRowGroup(rowGroups.element());
+                    rowGroups.remove();
+                }
+            }
+            return getScanner().hasRows() ? getScanner().readBatch() : null;
+        } catch (PendingReadException e) {
+            pendingRead = e.getFuture();
+            diskWaitCount++;
+            return null;
+        }
     }
 
     @Override
@@ -57,14 +68,14 @@ final class ScanSource implements Source {
 
     @Override
     public CompletableFuture<?> getReadyFuture() {
-        return remoteFile == null ? Pipeline.READY : remoteFile;
+        return pendingFile == null ? pendingRead : pendingFile;
     }
 
     @Override
     public void close() {
         closeFile();
-        if (remoteFile != null) {
-            remoteFile.thenAccept(OpenFile::close);
+        if (pendingFile != null) {
+            pendingFile.thenAccept(OpenFile::close);
         }
         if (reservation != null) {
             reservation.close();
@@ -72,11 +83,14 @@ final class ScanSource implements Source {
         if (scanner != null) {
             scanner.reportCounters(context);
         }
+        if (diskWaitCount > 0) {
+            context.addToCounter("disk waits", diskWaitCount);
+        }
     }
 
     /** Returns false if there is none, or if its file has yet to arrive. */
     private boolean openNextPiece() {
-        Piece next = remoteFile == null ? queue.takePiece() : piece;
+        Piece next = pendingFile == null ? queue.takePiece() : piece;
         if (next == null) {
             isFinished = true;
             return false;
@@ -105,17 +119,16 @@ final class ScanSource implements Source {
 
     private @Nullable OpenFile openFile(ScanSplit split) {
         closeFile();
-        if (split.remoteWorkerNames().isEmpty()) {
-            file = store.openLocalFile(split.file());
-        } else {
-            remoteFile =
-                    remoteFile == null ? store.openRemoteFile(split.file(), split.remoteWorkerNames()) : remoteFile;
-            if (!remoteFile.isDone()) {
-                return null;
-            }
-            file = Futures.awaitResult(remoteFile);
-            remoteFile = null;
+        if (pendingFile == null) {
+            pendingFile = split.remoteWorkerNames().isEmpty()
+                    ? store.openNonblocking(split.file())
+                    : store.openRemoteFile(split.file(), split.remoteWorkerNames());
         }
+        if (!pendingFile.isDone()) {
+            return null;
+        }
+        file = Futures.awaitResult(pendingFile);
+        pendingFile = null;
         getScanner().openFile(split, file);
         return file;
     }

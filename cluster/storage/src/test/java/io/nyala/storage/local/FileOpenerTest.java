@@ -1,0 +1,108 @@
+package io.nyala.storage.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.parquet.ByteWindow;
+import io.nyala.parquet.PendingReadException;
+import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.parquet.write.WrittenFile;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.Vector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The row counts give a small file, a medium one, and one whose block checksums are saved. */
+class FileOpenerTest {
+    private final FileOpener opener = new FileOpener();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 10_000, 100_000})
+    void verifiesExactlyTheBlocksThatItReads(int rowCount) throws IOException {
+        FileIdentity identity = writeFile(rowCount);
+        openFile(identity).close();
+        byte[] content = Files.readAllBytes(getPath());
+        content[20_000] ^= 1;
+        Files.write(getPath(), content);
+        try (OpenFile file = openFile(identity)) {
+            assertThat(readRange(file, 100, 5000)).isEqualTo(Arrays.copyOfRange(content, 100, 5100));
+            assertThatThrownBy(() -> readRange(file, 19_990, 11)).hasMessageContaining("does not match its checksum");
+        }
+        Files.write(getPath(), Arrays.copyOf(content, content.length - 1));
+        assertThatThrownBy(() -> openFile(identity)).hasMessageContaining("bytes instead of");
+        Files.delete(getPath());
+        assertThatThrownBy(() -> openFile(identity)).hasMessageContaining("it is missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 10_000, 100_000})
+    @EnabledOnOs(OS.LINUX)
+    void readsEvictedBytesAfterAtMostOneWait(int rowCount) throws Exception {
+        FileIdentity identity = writeFile(rowCount);
+        byte[] content = Files.readAllBytes(getPath());
+        evictFile();
+        openFile(identity).close();
+        try (OpenFile file = openFile(identity)) {
+            evictFile();
+            try {
+                file.input().loadWindow(new ByteWindow(), 9000, 12_000);
+            } catch (PendingReadException e) {
+                e.getFuture().join();
+            }
+            file.input().fetchRange(9000, 12_000).join();
+            evictFile();
+            ByteWindow window = new ByteWindow();
+            file.input().loadWindow(window, 9000, 12_000);
+            assertThat(Arrays.copyOfRange(window.getBytes(), window.getIndex(9000), window.getIndex(21_000)))
+                    .isEqualTo(Arrays.copyOfRange(content, 9000, 21_000));
+        }
+    }
+
+    private OpenFile openFile(FileIdentity identity) {
+        return Futures.awaitResult(opener.openNonblocking(getPath(), identity, NyalaException::from));
+    }
+
+    private static byte[] readRange(OpenFile file, int position, int length) {
+        ByteWindow window = new ByteWindow();
+        file.input().loadWindow(window, position, length);
+        return Arrays.copyOfRange(window.getBytes(), window.getIndex(position), window.getIndex(position + length));
+    }
+
+    private void evictFile() throws IOException, InterruptedException {
+        DurableFiles.syncPath(getPath());
+        assertThat(new ProcessBuilder("dd", "if=" + getPath(), "iflag=nocache", "count=0")
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    private FileIdentity writeFile(int rowCount) throws IOException {
+        try (BatchFileWriter writer = new BatchFileWriter(getPath(), List.of("c"), List.of(DataType.BIGINT))) {
+            long[] values = new Random(1).longs(rowCount).toArray();
+            writer.writeBatch(new Batch(new Vector[] {new LongVector(values, null, rowCount)}, rowCount));
+            WrittenFile written = writer.finishFile();
+            return new FileIdentity(1, written.sizeBytes(), written.checksum());
+        }
+    }
+
+    private Path getPath() {
+        return directory.resolve("file");
+    }
+}
