@@ -42,10 +42,6 @@ final class JoinAnalyzer {
 
     /** @param left the analyzed left side of join */
     static FromItem analyzeJoin(Scope outerScope, Namespace lateralNames, FromItem left, JoinedTable join) {
-        if (join.isAsOf()) {
-            throw createError(SqlState.FEATURE_NOT_SUPPORTED, join.position(), "ASOF JOIN is not supported")
-                    .withHint("Use a LATERAL subquery with ORDER BY and LIMIT 1.");
-        }
         boolean canBeLateral = canBeLateral(join.right());
         FromItem right = FromAnalyzer.analyzeReference(
                 outerScope, canBeLateral ? lateralNames.concatenate(left.namespace()) : lateralNames, join.right());
@@ -71,16 +67,30 @@ final class JoinAnalyzer {
                 : new JoinClause(
                         join.condition() == null ? Literal.TRUE : bindCondition(scope, join.condition(), "JOIN/ON"),
                         scope.namespace().fields());
+        Expression condition = join.isAsOf() && !join.usingColumns().isEmpty()
+                ? AsofJoinPlanner.replaceLastEquality(clause.condition())
+                : clause.condition();
+        // A row has a nearest match if it has any, so ASOF does not change these two.
         if (kind == JoinKind.SEMI || kind == JoinKind.ANTI) {
-            return new FromItem(
-                    planExistenceJoin(scope, kind, left.plan(), right.plan(), clause.condition()), left.namespace());
+            return new FromItem(planExistenceJoin(scope, kind, left.plan(), right.plan(), condition), left.namespace());
         }
 
         FromItem leftInput = isLeftPadded ? markRows(scope, left) : left;
         FromItem rightInput = isRightPadded ? markRows(scope, right) : right;
-        PlanNode plan = kind == JoinKind.INNER
-                ? planInnerJoin(scope, left.plan(), right.plan(), clause.condition(), isLateral)
-                : planOuterJoin(scope, kind, leftInput, rightInput, clause.condition(), isLateral);
+        PlanNode plan;
+        if (join.isAsOf()) {
+            plan = Errors.runAtPosition(join.position(), () -> {
+                if (isLateral || !listPlaceholders(scope, condition).isEmpty()) {
+                    throw AsofJoinPlanner.createUnsupportedError(
+                            "ASOF JOIN with a LATERAL reference, or with a subquery in its condition,");
+                }
+                return AsofJoinPlanner.planJoin(scope, kind, leftInput.plan(), rightInput.plan(), condition);
+            });
+        } else if (kind == JoinKind.INNER) {
+            plan = planInnerJoin(scope, left.plan(), right.plan(), condition, isLateral);
+        } else {
+            plan = planOuterJoin(scope, kind, leftInput, rightInput, condition, isLateral);
+        }
         return new FromItem(
                 plan,
                 new Namespace(

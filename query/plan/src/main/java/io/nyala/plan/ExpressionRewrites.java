@@ -28,14 +28,7 @@ public final class ExpressionRewrites {
             case Filter filter -> new Filter(filter.input(), rewriter.apply(filter.condition()));
             case Project project ->
                 new Project(project.input(), project.outputs(), mapList(project.expressions(), rewriter));
-            case Join join ->
-                new Join(
-                        join.kind(),
-                        join.left(),
-                        join.right(),
-                        join.keys(),
-                        rewriter.apply(join.condition()),
-                        join.mark());
+            case Join join -> join.withInputs(join.left(), join.right(), rewriter.apply(join.condition()));
             case DependentJoin join ->
                 new DependentJoin(
                         join.kind(), join.left(), join.right(), rewriter.apply(join.condition()), join.mark());

@@ -19,7 +19,12 @@ public enum JoinKind {
     /** Each left row once, plus a mark column that tells whether it has a match. */
     MARK,
     /** Each right row once, plus a mark column. */
-    RIGHT_MARK;
+    RIGHT_MARK,
+    /**
+     * Like LEFT, with only the nearest match by an AsofKey, and any one of several equally near ones. The condition is
+     * tested on that row alone, so it must be false for all farther rows too if it is false for that one.
+     */
+    ASOF;
 
     public boolean emitsLeftColumns() {
         return this != RIGHT_SEMI && this != RIGHT_ANTI && this != RIGHT_MARK;
@@ -32,7 +37,7 @@ public enum JoinKind {
     /** Whether a left row without a match affects the result. */
     public boolean keepsUnmatchedLeftRows() {
         return switch (this) {
-            case LEFT, FULL, ANTI, SINGLE, MARK -> true;
+            case LEFT, FULL, ANTI, SINGLE, MARK, ASOF -> true;
             case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI, RIGHT_MARK -> false;
         };
     }

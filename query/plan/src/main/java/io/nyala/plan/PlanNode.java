@@ -153,8 +153,26 @@ public sealed interface PlanNode {
             List<JoinKey> keys,
             Expression condition,
             @Nullable Column mark,
+            @Nullable AsofKey asofKey,
             List<Column> outputs)
             implements PlanNode {
+        public Join {
+            if ((kind == JoinKind.ASOF) != (asofKey != null)) {
+                throw new IllegalArgumentException("a " + kind + " join cannot have asofKey " + asofKey);
+            }
+        }
+
+        public Join(
+                JoinKind kind,
+                PlanNode left,
+                PlanNode right,
+                List<JoinKey> keys,
+                Expression condition,
+                @Nullable Column mark,
+                @Nullable AsofKey asofKey) {
+            this(kind, left, right, keys, condition, mark, asofKey, getJoinColumns(kind, left, right, mark));
+        }
+
         public Join(
                 JoinKind kind,
                 PlanNode left,
@@ -162,7 +180,17 @@ public sealed interface PlanNode {
                 List<JoinKey> keys,
                 Expression condition,
                 @Nullable Column mark) {
-            this(kind, left, right, keys, condition, mark, getJoinColumns(kind, left, right, mark));
+            this(kind, left, right, keys, condition, mark, null);
+        }
+
+        /** Returns a join of the same kind with other inputs and another condition. */
+        public Join withInputs(PlanNode newLeft, PlanNode newRight, Expression newCondition) {
+            return new Join(kind, newLeft, newRight, keys, newCondition, mark, asofKey);
+        }
+
+        /** Whether dropping the right rows with some values of column leaves the matches with other values unchanged. */
+        public boolean canFilterRightBy(Column column) {
+            return asofKey == null || keys.stream().anyMatch(key -> key.right().equals(column));
         }
 
         @Override

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats plans as the lines of EXPLAIN. */
 public final class PlanPrinter {
@@ -93,7 +94,7 @@ public final class PlanPrinter {
             case PlanNode.Join join ->
                 formatWords(join.kind()) + " Join"
                         + (join.keys().isEmpty() ? "" : " on " + joinItems(join.keys(), PlanPrinter::formatJoinKey))
-                        + formatCondition(join.condition());
+                        + formatAsofKey(join.asofKey()) + formatCondition(join.condition());
             case PlanNode.DependentJoin join ->
                 "Dependent " + formatWords(join.kind()) + " Join" + formatCondition(join.condition());
             case PlanNode.Window window -> formatWindow(window);
@@ -164,6 +165,13 @@ public final class PlanPrinter {
             case UNKNOWN -> "IN";
         };
         return key.left().name() + " " + operator + " " + key.right().name();
+    }
+
+    private static String formatAsofKey(@Nullable AsofKey key) {
+        return key == null
+                ? ""
+                : " nearest " + key.left().name() + " " + key.operator().getSymbol() + " "
+                        + key.right().name();
     }
 
     private static String formatSortKeys(List<SortKey> keys) {

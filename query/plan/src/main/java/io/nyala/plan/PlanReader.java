@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
+import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.plan.WireTags.NodeTag;
 import java.io.IOException;
 import java.util.List;
@@ -84,7 +85,10 @@ final class PlanReader extends ExpressionReader {
                 readNode(),
                 readList(() -> new JoinKey(readColumn(), readColumn(), readEnum(JoinKey.NullMatching.values()))),
                 readExpression(),
-                readNullableColumn());
+                readNullableColumn(),
+                input.readBool()
+                        ? new AsofKey(readColumn(), readEnum(ComparisonOperator.values()), readColumn())
+                        : null);
     }
 
     private PlanNode.ScanColumn readScanColumn() throws IOException {

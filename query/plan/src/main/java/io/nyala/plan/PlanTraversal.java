@@ -102,7 +102,7 @@ public final class PlanTraversal {
             case Unnest unnest -> new Unnest(first, unnest.calls(), unnest.ordinality());
             case Aggregate aggregate -> new Aggregate(first, aggregate.keys(), aggregate.calls(), aggregate.step());
             case Expand expand -> new Expand(first, expand.outputs(), expand.projections());
-            case Join join -> new Join(join.kind(), first, last, join.keys(), join.condition(), join.mark());
+            case Join join -> join.withInputs(first, last, join.condition());
             case DependentJoin join -> new DependentJoin(join.kind(), first, last, join.condition(), join.mark());
             case Window window -> new Window(first, window.partitionBy(), window.orderBy(), window.calls());
             case PlanNode.RankFilter filter ->

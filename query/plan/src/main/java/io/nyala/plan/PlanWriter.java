@@ -52,6 +52,13 @@ final class PlanWriter extends ExpressionWriter {
                 writeList(join.keys(), this::writeJoinKey);
                 writeExpression(join.condition());
                 writeNullableColumn(join.mark());
+                AsofKey asofKey = join.asofKey();
+                output.writeBoolNoTag(asofKey != null);
+                if (asofKey != null) {
+                    writeColumn(asofKey.left());
+                    writeEnum(asofKey.operator());
+                    writeColumn(asofKey.right());
+                }
             }
             case PlanNode.UnionAll union -> {
                 writeEnum(NodeTag.UNION_ALL);

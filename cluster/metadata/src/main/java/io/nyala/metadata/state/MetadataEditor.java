@@ -120,6 +120,8 @@ public final class MetadataEditor {
             case Operation operation -> applyCatalogOperation(operation);
             case Change.AddColumn add -> new ColumnEditor(state, add.tableId()).addColumn(add);
             case Change.DropColumn drop -> new ColumnEditor(state, drop.tableId()).dropColumn(drop);
+            case Change.RenameColumn rename
+            when state.views.containsKey(rename.tableId()) -> new RelationEditor(state).renameViewColumn(rename);
             case Change.RenameColumn rename -> new ColumnEditor(state, rename.tableId()).renameColumn(rename);
             case Change.AlterColumnType alter -> new ColumnEditor(state, alter.tableId()).alterColumnType(alter);
             case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);

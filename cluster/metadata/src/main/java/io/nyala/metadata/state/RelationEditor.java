@@ -134,7 +134,8 @@ record RelationEditor(MetadataState state) {
                 action);
     }
 
-    void renameViewColumn(ViewMetadata view, Change.RenameColumn change) {
+    void renameViewColumn(Change.RenameColumn change) {
+        ViewMetadata view = (ViewMetadata) state.requireRelation(change.tableId());
         ViewDefinition definition = view.getDefinition();
         Column renamed = ColumnEditor.requireColumn(definition.columns(), change.columnId(), view);
         checkRenamable(view, renamed.id(), "rename column " + renamed.name() + " of view " + view.getName());

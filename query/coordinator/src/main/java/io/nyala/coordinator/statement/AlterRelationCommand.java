@@ -70,7 +70,8 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
                                         drop.ifExists(),
                                         Definitions.createUndefinedColumnError(relation, drop.name())));
             case AlterAction.RenameColumn rename ->
-                context.addChange(new Change.RenameColumn(id, getColumnId(relation, rename.name()), rename.newName()));
+                context.addChange(new Change.RenameColumn(
+                        id, Definitions.getColumn(relation, rename.name()).id(), rename.newName()));
             case AlterAction.SetColumnType set ->
                 context.addChange(new Change.AlterColumnType(
                         id, getColumnId(relation, set.name()), Analyzer.resolveType(set.type())));

@@ -9,6 +9,7 @@ import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.plan.AsofKey;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.JoinKind;
@@ -72,7 +73,12 @@ final class JoinCompiler {
     }
 
     private static RowStream compileBuild(PipelineCompiler compiler, PlanNode.Join node, Demand demand) {
-        Demand buildDemand = new Demand(demand.columns(), demand.filters(), false);
+        Demand buildDemand = new Demand(
+                demand.columns(),
+                demand.filters().stream()
+                        .filter(filter -> node.canFilterRightBy(filter.column()))
+                        .toList(),
+                false);
         return compiler.compileNode(node.right(), buildDemand).retainColumns(demand.columns());
     }
 
@@ -94,6 +100,11 @@ final class JoinCompiler {
         for (JoinKey key : node.keys()) {
             columns.add(key.left());
             columns.add(key.right());
+        }
+        AsofKey asofKey = node.asofKey();
+        if (asofKey != null) {
+            columns.add(asofKey.left());
+            columns.add(asofKey.right());
         }
         return columns;
     }

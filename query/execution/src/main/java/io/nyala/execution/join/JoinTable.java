@@ -6,9 +6,11 @@ import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.AsofKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
@@ -50,6 +52,7 @@ public final class JoinTable implements AutoCloseable {
 
     private Vector[] vectors = new Vector[0];
     private int rowCount;
+    private @Nullable AsofIndex asofIndex;
 
     /**
      * @param columns the layout of the build side's batches
@@ -83,12 +86,12 @@ public final class JoinTable implements AutoCloseable {
 
     /** Returns the peak heap bytes of a table of rows, or Long.MAX_VALUE if no table can hold them. */
     static long getRequiredBytes(PlanNode.Join join, SpillableRows rows) {
-        return RowStore.getRequiredBytes(rows, (long) INDEX_BYTES_PER_ROW * countPasses(join));
+        return RowStore.getRequiredBytes(rows, getIndexBytesPerRow(join));
     }
 
     /** Reads batches of input until it ends or the table needs maxBytes, closes input, and indexes the rows. */
     CompletableFuture<?> loadRows(Source input, long maxBytes) {
-        long bytesPerRow = (long) INDEX_BYTES_PER_ROW * indexes.length;
+        long bytesPerRow = getIndexBytesPerRow(join);
         Source block = Sources.stopWhen(
                 input, () -> store.getRowCount() > 0 && store.getRequiredBytes(bytesPerRow) >= maxBytes);
         return context.runSource(store.addRows(block)).thenCompose(_ -> buildIndexes());
@@ -107,6 +110,7 @@ public final class JoinTable implements AutoCloseable {
     public void close() {
         vectors = new Vector[0];
         Arrays.fill(indexes, null);
+        asofIndex = null;
         store.close();
         reservation.close();
     }
@@ -121,6 +125,11 @@ public final class JoinTable implements AutoCloseable {
 
     JoinIndex getIndex(int pass) {
         return indexes[pass];
+    }
+
+    @Nullable
+    AsofIndex getAsofIndex() {
+        return asofIndex;
     }
 
     boolean[] getPairedRows(int pass) {
@@ -144,6 +153,10 @@ public final class JoinTable implements AutoCloseable {
         List<Vector> otherKeys = new ArrayList<>(Arrays.asList(keys));
         otherKeys.remove(unknownKeyIndex);
         return otherKeys.toArray(new Vector[0]);
+    }
+
+    private static long getIndexBytesPerRow(PlanNode.Join join) {
+        return (long) INDEX_BYTES_PER_ROW * countPasses(join) + (join.asofKey() == null ? 0 : AsofIndex.BYTES_PER_ROW);
     }
 
     private static int countPasses(PlanNode.Join join) {
@@ -178,6 +191,7 @@ public final class JoinTable implements AutoCloseable {
                     .thenAccept(index -> indexes[passIndex] = index));
         }
         return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+                .thenCompose(_ -> buildAsofIndex(keys, scope))
                 .thenCompose(_ -> {
                     if (!keyFilters.isEmpty() && indexes[MATCH_PASS] instanceof DenseJoinIndex index) {
                         keyFilters.getFirst().adoptIndex(index);
@@ -188,6 +202,15 @@ public final class JoinTable implements AutoCloseable {
                     }
                     return CompletableFuture.allOf(filterFutures);
                 });
+    }
+
+    private CompletableFuture<Void> buildAsofIndex(Vector[] keys, BuildScope scope) {
+        AsofKey key = join.asofKey();
+        return key == null
+                ? Pipeline.READY
+                : AsofIndex.buildIndex(
+                                key, vectors[Columns.getIndex(columns, key.right())], keys, indexes[MATCH_PASS], scope)
+                        .thenAccept(index -> asofIndex = index);
     }
 
     /** Returns the rows that cannot be part of a pair in pass, or null if there is none. */

@@ -8,6 +8,7 @@ import io.nyala.function.RowFilter;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.plan.AsofKey;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
@@ -23,6 +24,7 @@ final class PairFinder {
 
     private final JoinTable table;
     private final int[] keyIndexes;
+    private final int asofKeyIndex;
     private final @Nullable RowFilter condition;
     private final int[] conditionProbeIndexes;
     private final int[] conditionBuildIndexes;
@@ -55,6 +57,8 @@ final class PairFinder {
             keyIndexes[index] = Columns.getIndex(
                     layout.probeColumns(), join.keys().get(index).left());
         }
+        AsofKey asofKey = join.asofKey();
+        asofKeyIndex = asofKey == null ? -1 : Columns.getIndex(layout.probeColumns(), asofKey.left());
         Set<Column> usedColumns = Expressions.getColumns(join.condition());
         List<Column> conditionColumns = Columns.retainColumns(layout.probeColumns(), usedColumns);
         List<Column> buildColumns = Columns.retainColumns(table.getColumns(), usedColumns);
@@ -101,6 +105,12 @@ final class PairFinder {
         activeBuildRows = new int[batch.rowCount()];
         Vector[] passKeys = pass == JoinTable.MATCH_PASS ? keys : table.getOtherKeys(keys);
         activeCount = index.findMatches(passKeys, batch.rowCount(), activeProbeRows, activeBuildRows);
+        AsofIndex asofIndex = table.getAsofIndex();
+        if (asofIndex != null) {
+            nextRows = null;
+            activeCount = asofIndex.selectNearest(
+                    batch.getColumn(asofKeyIndex), activeProbeRows, activeBuildRows, activeCount);
+        }
         if (nullableKey != null) {
             int nullCount = 0;
             for (int entry = 0; entry < activeCount; entry++) {

@@ -11,7 +11,7 @@ import io.nyala.vector.Vector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The probe of the joins that emit columns of both sides: INNER, LEFT, RIGHT, FULL and SINGLE. */
+/** The probe of the joins that emit columns of both sides: INNER, LEFT, RIGHT, FULL, SINGLE and ASOF. */
 final class PairJoinOperator implements Operator {
     private final JoinKind kind;
     private final JoinTable table;
@@ -73,10 +73,25 @@ final class PairJoinOperator implements Operator {
             }
             return createOutput(batch, null, paddedRows, batch.rowCount());
         }
+        if (isMatched != null && kind == JoinKind.ASOF) {
+            pairCount = removeMatchedRows(isMatched, probeRows, buildRows, pairCount);
+        }
         if (isMatched != null) {
             recordMatches(isMatched, probeRows, pairCount);
         }
         return createOutput(batch, probeRows, buildRows, pairCount);
+    }
+
+    /** The blocks of an ASOF join are sorted nearest first, so a match in an earlier block is final. */
+    private static int removeMatchedRows(boolean[] flags, int[] probeRows, int[] buildRows, int pairCount) {
+        int keptCount = 0;
+        for (int pair = 0; pair < pairCount; pair++) {
+            int probeRow = probeRows[pair];
+            probeRows[keptCount] = probeRow;
+            buildRows[keptCount] = buildRows[pair];
+            keptCount += flags[probeRow] ? 0 : 1;
+        }
+        return keptCount;
     }
 
     private void recordMatches(boolean[] flags, int[] probeRows, int pairCount) {

@@ -8,7 +8,9 @@ import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.WorkingSet;
+import io.nyala.execution.sort.ExternalSorter;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.AsofKey;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import java.util.Comparator;
@@ -124,7 +126,14 @@ record PartitionedJoin(
 
     /** @param blockBytes the size of the table at which a block ends */
     private Source joinBlocks(Partition partition, long blockBytes, NodeContext tableContext) {
-        Source buildRows = buildSide.openRows(partition.build);
+        AsofKey asofKey = layout.join().asofKey();
+        Source buildRows = asofKey == null || blockBytes == Long.MAX_VALUE
+                ? buildSide.openRows(partition.build)
+                : ExternalSorter.sortRows(
+                        buildSide.openRows(partition.build),
+                        buildColumns,
+                        List.of(asofKey.getNearestFirstOrder()),
+                        context);
         AtomicLong remainingRowCount = new AtomicLong(buildSide.countRows(partition.build));
         ProbeMatches matches = new ProbeMatches(tableContext.createReservation());
         Source blocks = Sources.concatenateSources(() -> {

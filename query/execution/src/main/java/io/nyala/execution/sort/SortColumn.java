@@ -51,7 +51,7 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
     }
 
     /** Writes the word at depth of each of rows[from..to) to words[from..to). May reorder those rows. */
-    void loadWords(int[] rows, int from, int to, int depth, long[] words) {
+    public void loadWords(int[] rows, int from, int to, int depth, long[] words) {
         boolean[] nulls = values.nulls();
         if (depth == NULL_DEPTH) {
             for (int index = from; index < to; index++) {

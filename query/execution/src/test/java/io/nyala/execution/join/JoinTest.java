@@ -66,7 +66,7 @@ class JoinTest {
     }
 
     @ParameterizedTest
-    @EnumSource(JoinKind.class)
+    @EnumSource(value = JoinKind.class, mode = EnumSource.Mode.EXCLUDE, names = "ASOF")
     void matchesNestedLoop(JoinKind kind) {
         Random random = new Random(kind.ordinal());
         for (int trial = 0; trial < 250; trial++) {
@@ -122,7 +122,7 @@ class JoinTest {
     }
 
     @ParameterizedTest
-    @EnumSource(JoinKind.class)
+    @EnumSource(value = JoinKind.class, mode = EnumSource.Mode.EXCLUDE, names = "ASOF")
     void runtimeFiltersPassThroughOtherJoins(JoinKind lowerKind) {
         Random random = new Random(lowerKind.ordinal());
         Scenario upper = new Scenario(JoinKind.SEMI, List.of(NullMatching.NEVER), false);

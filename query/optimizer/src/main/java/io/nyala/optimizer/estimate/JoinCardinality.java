@@ -56,7 +56,7 @@ public final class JoinCardinality {
             case FULL -> Math.max(innerRowCount, Math.max(leftRowCount, rightRowCount));
             case SEMI -> leftRowCount * matchedShare;
             case ANTI -> leftRowCount * Math.max(MIN_ANTI_SELECTIVITY, 1 - matchedShare);
-            case SINGLE, MARK -> leftRowCount;
+            case SINGLE, MARK, ASOF -> leftRowCount;
             case RIGHT, RIGHT_SEMI, RIGHT_ANTI, RIGHT_MARK ->
                 throw new IllegalArgumentException("swap the inputs of a " + kind + " join first");
         };

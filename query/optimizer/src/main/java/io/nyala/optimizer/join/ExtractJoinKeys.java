@@ -63,7 +63,8 @@ public final class ExtractJoinKeys implements OptimizerRule {
                 Plans.appendColumns(join.right(), rightAssignments),
                 keys,
                 combineConjuncts(remaining),
-                join.mark());
+                join.mark(),
+                join.asofKey());
     }
 
     /** These casts keep the encoding, and would only hide the scanned column from runtime filters. */

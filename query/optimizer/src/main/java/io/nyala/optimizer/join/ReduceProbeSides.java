@@ -145,6 +145,7 @@ public final class ReduceProbeSides implements OptimizerRule {
                 }
             }
             equivalents.retainAll(input.getOutputColumns());
+            equivalents.removeIf(equivalent -> input == join.right() && !join.canFilterRightBy(equivalent));
             return equivalents.isEmpty()
                     ? input
                     : reduceInput(input, equivalents.getFirst(), buildKey, input == join.right() || isShuffled(join));

@@ -1,6 +1,7 @@
 package io.nyala.optimizer.numeric;
 
 import static io.nyala.optimizer.tree.Plans.mapList;
+import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
@@ -10,11 +11,13 @@ import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.AggregateCall;
+import io.nyala.plan.AsofKey;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Expand;
+import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.RecursiveUnion;
 import io.nyala.plan.PlanNode.Sort;
@@ -104,6 +107,9 @@ public final class SplitNumericScales implements OptimizerRule {
             case TopN topN -> new TopN(topN.input(), getSortValues(topN.keys()), topN.rowCount());
             case Unary unary ->
                 restoreColumns((Unary) ExpressionRewrites.rewriteExpressions(unary, this::rewriteExpression));
+            case Join join
+            when join.asofKey() != null ->
+                restoreAsofKey((Join) ExpressionRewrites.rewriteExpressions(join, this::rewriteExpression));
             default -> ExpressionRewrites.rewriteExpressions(node, this::rewriteExpression);
         };
     }
@@ -276,6 +282,24 @@ public final class SplitNumericScales implements OptimizerRule {
         return PlanTraversal.replaceInput(
                 (Unary) new ColumnRenamer(Plans.zipColumns(originals, copies)).renameNode(node),
                 Plans.appendColumns(node.input(), Plans.zipColumns(copies, rewriteExpressions(originals))));
+    }
+
+    private PlanNode restoreAsofKey(Join join) {
+        AsofKey key = requireNonNull(join.asofKey());
+        Map<Column, Expression> leftAssignments = new LinkedHashMap<>();
+        Map<Column, Expression> rightAssignments = new LinkedHashMap<>();
+        AsofKey restored = new AsofKey(
+                Plans.assignColumn(rewriteExpression(key.left()), leftAssignments, allocator),
+                key.operator(),
+                Plans.assignColumn(rewriteExpression(key.right()), rightAssignments, allocator));
+        return new Join(
+                join.kind(),
+                Plans.appendColumns(join.left(), leftAssignments),
+                Plans.appendColumns(join.right(), rightAssignments),
+                join.keys(),
+                join.condition(),
+                null,
+                restored);
     }
 
     private List<Column> getValues(List<Column> columns) {

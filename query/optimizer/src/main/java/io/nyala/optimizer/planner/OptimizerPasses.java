@@ -3,6 +3,7 @@ package io.nyala.optimizer.planner;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.DeduplicateBuildSides;
+import io.nyala.optimizer.join.ReduceAsofInputs;
 import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.numeric.SplitNumericScales;
 import io.nyala.optimizer.partition.FoldPartitionExtremes;
@@ -125,7 +126,8 @@ final class OptimizerPasses {
                     runIfEnabled(OptionalRule.CASCADE_GROUPING_SETS, CascadeGroupingSets::new),
                     runIfEnabled(OptionalRule.AGGREGATE_EAGERLY, AggregateEagerly::new),
                     runIfEnabled(OptionalRule.CHOOSE_BUILD_SIDES, ChooseBuildSides::new),
-                    runIfEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES, DeduplicateBuildSides::new)),
+                    runIfEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES, DeduplicateBuildSides::new),
+                    runIfEnabled(OptionalRule.REDUCE_ASOF_INPUTS, ReduceAsofInputs::new)),
             createPhase(
                     Trigger.ALWAYS,
                     runIfEnabled(OptionalRule.PUSH_LIMITS, _ -> new PushLimits()),

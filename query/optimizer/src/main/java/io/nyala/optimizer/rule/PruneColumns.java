@@ -164,6 +164,7 @@ public final class PruneColumns implements OptimizerRule {
     private static boolean isUnused(Join join, Set<Column> required) {
         return switch (join.kind()) {
             case MARK -> !required.contains(join.mark());
+            case ASOF -> Collections.disjoint(required, join.right().getOutputColumns());
             case LEFT ->
                 Collections.disjoint(required, join.right().getOutputColumns())
                         && PlanProperties.hasAtMostOneMatch(join);

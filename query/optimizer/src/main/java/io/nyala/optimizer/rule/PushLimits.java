@@ -7,7 +7,6 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
-import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
@@ -51,7 +50,7 @@ public final class PushLimits implements OptimizerRule {
                 PlanTraversal.replaceInput(
                         limit, PlanTraversal.rewriteInputs(union, input -> new Limit(input, 0, readCount)));
             case Join join
-            when keepsEveryLeftRow(join) ->
+            when Plans.keepsEveryLeftRow(join.kind()) ->
                 PlanTraversal.replaceInput(limit, replaceLeft(join, new Limit(join.left(), 0, readCount)));
             default -> limit;
         };
@@ -75,15 +74,11 @@ public final class PushLimits implements OptimizerRule {
             return PlanTraversal.replaceInput(barrier, pushTopN(barrier.input(), keys, rowCount));
         }
         if (input instanceof Join join
-                && keepsEveryLeftRow(join)
+                && Plans.keepsEveryLeftRow(join.kind())
                 && join.left().getOutputColumns().containsAll(sortColumns)) {
             return new TopN(replaceLeft(join, pushTopN(join.left(), keys, rowCount)), keys, rowCount);
         }
         return new TopN(input, keys, rowCount);
-    }
-
-    private static boolean keepsEveryLeftRow(Join join) {
-        return join.kind() == JoinKind.LEFT || join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK;
     }
 
     private static PlanNode replaceLeft(Join join, PlanNode left) {

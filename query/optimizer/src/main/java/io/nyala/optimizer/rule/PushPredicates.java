@@ -202,13 +202,10 @@ public final class PushPredicates implements OptimizerRule {
             leftConjuncts.addAll(removeMovable(remaining, join.left()));
             rightConjuncts.addAll(removeMovable(joinConjuncts, join.right()));
         }
-        Join result = new Join(
-                kind,
+        Join result = join.withInputs(
                 pushConjuncts(join.left(), leftConjuncts),
                 pushConjuncts(join.right(), rightConjuncts),
-                join.keys(),
-                combineConjuncts(ExpressionSimplifier.removeDuplicates(joinConjuncts)),
-                mark);
+                combineConjuncts(ExpressionSimplifier.removeDuplicates(joinConjuncts)));
         return Plans.addFilter(result, remaining);
     }
 

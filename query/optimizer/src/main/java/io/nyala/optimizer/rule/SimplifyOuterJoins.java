@@ -85,7 +85,7 @@ public final class SimplifyOuterJoins implements OptimizerRule {
         };
         Set<Column> rightRejected = switch (kind) {
             case RIGHT, FULL -> rejected;
-            case SINGLE -> addRejected(Set.of(), join.condition());
+            case SINGLE, ASOF -> addRejected(Set.of(), join.condition());
             default -> matchRejected;
         };
         return new Join(
@@ -94,7 +94,8 @@ public final class SimplifyOuterJoins implements OptimizerRule {
                 rewriteNode(join.right(), rightRejected),
                 join.keys(),
                 join.condition(),
-                join.mark());
+                join.mark(),
+                join.asofKey());
     }
 
     private Set<Column> addRejected(Set<Column> rejected, Expression condition) {

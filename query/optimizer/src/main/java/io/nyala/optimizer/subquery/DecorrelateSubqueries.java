@@ -299,6 +299,12 @@ public final class DecorrelateSubqueries implements OptimizerRule {
         if (lifted != null && (lifted.predicates().isEmpty() || context.isEnabled(OptionalRule.SIMPLIFY_SUBQUERIES))) {
             return replaceInputs(dependent, dependent.left(), lifted.node(), lifted.predicates());
         }
+        PlanNode asofJoin = context.isEnabled(OptionalRule.SIMPLIFY_SUBQUERIES)
+                ? AsofSubqueries.convertJoin(dependent, allocator)
+                : null;
+        if (asofJoin != null) {
+            return asofJoin;
+        }
         Join join = hoistOuterOperands(dependent);
         DomainSource domain = createDomainSource(join);
         DomainPushdown.Bound bound = new DomainPushdown(domain, join.right(), context).bindPlan(join.right());

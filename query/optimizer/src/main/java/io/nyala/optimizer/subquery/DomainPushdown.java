@@ -313,7 +313,7 @@ final class DomainPushdown {
             Join join, PlanNode left, PlanNode right, List<Column> bindings, List<Expression> bindingConjuncts) {
         List<Expression> conjuncts =
                 concatenate(bindingConjuncts, splitConjuncts(bindExpression(join.condition(), bindings)));
-        return new Join(join.kind(), left, right, join.keys(), combineConjuncts(conjuncts), join.mark());
+        return join.withInputs(left, right, combineConjuncts(conjuncts));
     }
 
     private Bound bindUnion(UnionAll union) {

@@ -10,7 +10,6 @@ import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.ColumnAllocator;
-import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
@@ -89,11 +88,8 @@ final class DomainSource {
 
     /** Skips the joins of earlier subqueries, or the plan would double with each one. */
     private PlanNode findSource(PlanNode node) {
-        boolean keepsAllRows = node instanceof Project
-                || (node instanceof Join join
-                        && (join.kind() == JoinKind.LEFT
-                                || join.kind() == JoinKind.SINGLE
-                                || join.kind() == JoinKind.MARK));
+        boolean keepsAllRows =
+                node instanceof Project || (node instanceof Join join && Plans.keepsEveryLeftRow(join.kind()));
         return keepsAllRows && node.getInputs().getFirst().getOutputColumns().containsAll(valueColumns)
                 ? findSource(node.getInputs().getFirst())
                 : node;

@@ -84,8 +84,6 @@ record LiftedPredicates(PlanNode node, List<Expression> predicates) {
         if (join.kind() != JoinKind.INNER && predicates.size() > left.predicates.size()) {
             return null;
         }
-        return new LiftedPredicates(
-                new Join(join.kind(), left.node, right.node, join.keys(), combineConjuncts(retained), join.mark()),
-                predicates);
+        return new LiftedPredicates(join.withInputs(left.node, right.node, combineConjuncts(retained)), predicates);
     }
 }

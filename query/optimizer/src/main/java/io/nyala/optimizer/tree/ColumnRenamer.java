@@ -6,6 +6,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
 import io.nyala.plan.AggregateCall;
+import io.nyala.plan.AsofKey;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.JoinKey;
@@ -116,7 +117,8 @@ public final class ColumnRenamer {
                         join.right(),
                         mapList(join.keys(), this::renameJoinKey),
                         join.condition(),
-                        renameNullable(join.mark()));
+                        renameNullable(join.mark()),
+                        renameAsofKey(join.asofKey()));
             case DependentJoin join ->
                 new DependentJoin(
                         join.kind(), join.left(), join.right(), join.condition(), renameNullable(join.mark()));
@@ -192,6 +194,10 @@ public final class ColumnRenamer {
 
     private JoinKey renameJoinKey(JoinKey key) {
         return new JoinKey(renameColumn(key.left()), renameColumn(key.right()), key.nullMatching());
+    }
+
+    private @Nullable AsofKey renameAsofKey(@Nullable AsofKey key) {
+        return key == null ? null : new AsofKey(renameColumn(key.left()), key.operator(), renameColumn(key.right()));
     }
 
     private List<SortKey> renameSortKeys(List<SortKey> keys) {

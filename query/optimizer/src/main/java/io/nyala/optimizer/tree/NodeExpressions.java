@@ -5,6 +5,7 @@ import static io.nyala.optimizer.tree.Plans.mapList;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.plan.AsofKey;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -74,6 +75,11 @@ public final class NodeExpressions {
                 for (JoinKey key : join.keys()) {
                     columns.add(key.left());
                     columns.add(key.right());
+                }
+                AsofKey asofKey = join.asofKey();
+                if (asofKey != null) {
+                    columns.add(asofKey.left());
+                    columns.add(asofKey.right());
                 }
             }
             case Window window -> {

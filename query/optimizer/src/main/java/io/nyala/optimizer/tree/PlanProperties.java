@@ -85,7 +85,7 @@ public final class PlanProperties {
                 isUniqueOn(((Unary) node).input(), columns);
             case Join join ->
                 switch (join.kind()) {
-                    case SEMI, ANTI, MARK, SINGLE -> isUniqueOn(join.left(), columns);
+                    case SEMI, ANTI, MARK, SINGLE, ASOF -> isUniqueOn(join.left(), columns);
                     case INNER, LEFT -> isUniqueOn(join.left(), columns) && hasAtMostOneMatch(join);
                     default -> false;
                 };
@@ -152,6 +152,7 @@ public final class PlanProperties {
     private static boolean dependsOnArrivalOrder(PlanNode node) {
         return switch (node) {
             case Limit _, TopN _, RankFilter _ -> true;
+            case Join join -> join.kind() == JoinKind.ASOF;
             case Window window -> window.calls().stream().anyMatch(PlanProperties::dependsOnPeerOrder);
             case Aggregate aggregate ->
                 hasInexactEquality(aggregate.keys())

@@ -143,7 +143,7 @@ public final class Plans {
     }
 
     public static boolean canSwapInputs(Join join) {
-        return join.kind() != JoinKind.SINGLE && !hasNullAwareKey(join);
+        return join.kind() != JoinKind.SINGLE && join.kind() != JoinKind.ASOF && !hasNullAwareKey(join);
     }
 
     /** Returns the same join with the other input as its build side. */
@@ -158,7 +158,7 @@ public final class Plans {
             case RIGHT_ANTI -> JoinKind.ANTI;
             case MARK -> JoinKind.RIGHT_MARK;
             case RIGHT_MARK -> JoinKind.MARK;
-            case SINGLE -> throw new IllegalArgumentException("a SINGLE join has no mirror kind");
+            case SINGLE, ASOF -> throw new IllegalArgumentException("a " + join.kind() + " join has no mirror kind");
         };
         List<JoinKey> keys = new ArrayList<>();
         for (JoinKey key : join.keys()) {
@@ -170,9 +170,14 @@ public final class Plans {
     /** Whether every output row of a join of this kind stems from a left row, which is never NULL-extended. */
     public static boolean isLeftDriven(JoinKind kind) {
         return switch (kind) {
-            case INNER, LEFT, SEMI, ANTI, SINGLE, MARK -> true;
+            case INNER, LEFT, SEMI, ANTI, SINGLE, MARK, ASOF -> true;
             case RIGHT, FULL, RIGHT_SEMI, RIGHT_ANTI, RIGHT_MARK -> false;
         };
+    }
+
+    /** Whether a join of this kind emits each left row at least once, and no row without one. */
+    public static boolean keepsEveryLeftRow(JoinKind kind) {
+        return kind == JoinKind.LEFT || kind == JoinKind.SINGLE || kind == JoinKind.MARK || kind == JoinKind.ASOF;
     }
 
     private static boolean hasNullAwareKey(Join join) {

@@ -61,14 +61,19 @@ public final class Predicates {
 
     /** If expression equates the two inputs of a join, returns it with the operand of the left input on the left. */
     public static @Nullable Comparison orientEquality(Expression expression, Predicate<Column> isRightColumn) {
-        if (!(expression instanceof Comparison comparison) || !isEquality(comparison)) {
+        return isEquality(expression) ? orientComparison(expression, isRightColumn) : null;
+    }
+
+    /** Like orientEquality, for any comparison. */
+    public static @Nullable Comparison orientComparison(Expression expression, Predicate<Column> isRightColumn) {
+        if (!(expression instanceof Comparison comparison)) {
             return null;
         }
         if (hasOnly(comparison.left(), isRightColumn.negate()) && hasOnly(comparison.right(), isRightColumn)) {
             return comparison;
         }
         if (hasOnly(comparison.left(), isRightColumn) && hasOnly(comparison.right(), isRightColumn.negate())) {
-            return new Comparison(comparison.operator(), comparison.right(), comparison.left());
+            return new Comparison(comparison.operator().swapOperands(), comparison.right(), comparison.left());
         }
         return null;
     }
