@@ -108,6 +108,9 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /** A serialization failure if the schema has a table other than tableIds. */
     record VerifyTables(int schemaId, List<Integer> tableIds) implements Request {}
 
+    /** Replaces the attributes of those of fileIds that are still in the table. */
+    record SetFileAttributes(int tableId, List<Long> fileIds, List<FileAttributes> attributes) implements Request {}
+
     /** Compaction: a serialization failure unless every removed file is still in the table. Row totals must be equal. */
     record ReplaceFiles(int tableId, List<Long> removedFileIds, List<NewFile> addedFiles) implements Request {}
 

@@ -10,7 +10,8 @@ public enum Extension {
     ROLE_LIMITS(3),
     TABLE_SORT_KEY(4),
 
-    CLUSTER_IDENTITY(6);
+    CLUSTER_IDENTITY(6),
+    TABLE_BOUND_COLUMNS(7);
 
     private final int tag;
 

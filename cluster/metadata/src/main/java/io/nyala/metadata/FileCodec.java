@@ -3,11 +3,11 @@ package io.nyala.metadata;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The binary form of a write's results. Each distinct replica list and column mapping is encoded once. */
 public final class FileCodec {
@@ -28,7 +28,8 @@ public final class FileCodec {
             entries.writeValue(file.partitionValues());
         }
         if (files.stream().anyMatch(file -> file.attributes().getCount() > 0)) {
-            files.forEach(file -> entries.writeFields(file.attributes()));
+            entries.writeFields(FileAttributes.encodeList(
+                    files.stream().map(NewFile::attributes).toList()));
         }
         return new BinaryWriter()
                 .writeFields(workerIndexes.keySet(), mappingIndexes.keySet())
@@ -51,9 +52,10 @@ public final class FileCodec {
         if (reader.isAtEnd()) {
             return files;
         }
-        List<NewFile> filesWithAttributes = new ArrayList<>(files.size());
-        files.forEach(file -> filesWithAttributes.add(file.withAttributes(reader.readFileAttributes())));
-        return filesWithAttributes;
+        List<FileAttributes> attributes = FileAttributes.decodeList(reader.readBytes());
+        return IntStream.range(0, files.size())
+                .mapToObj(index -> files.get(index).withAttributes(attributes.get(index)))
+                .toList();
     }
 
     public static ByteString encodeStatistics(WriteStatistics statistics) {

@@ -34,9 +34,16 @@ public interface Manifest {
 
     int getReplicaSetId(int fileIndex);
 
+    int getColumnMappingId(int fileIndex);
+
     /** Returns null if no file has an attribute with tag. */
+    default @Nullable AttributeColumn findAttribute(int tag) {
+        return findAttributes(tag, 1)[0];
+    }
+
+    /** Like findAttribute for tagCount consecutive tags. Each call parses the header, which keeps the heap small. */
     @Nullable
-    AttributeColumn findAttribute(int tag);
+    AttributeColumn[] findAttributes(int firstTag, int tagCount);
 
     FileAttributes getAttributes(int fileIndex);
 

@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.datasketches.hll.HllSketch;
@@ -124,10 +123,10 @@ public final class StatisticsCollector {
                     continue;
                 }
                 sketch.update(hash);
-                if (minimumRow < 0 || compareRows(vector, row, minimumRow) < 0) {
+                if (minimumRow < 0 || Values.compareRows(vector, column.type(), row, minimumRow) < 0) {
                     minimumRow = row;
                 }
-                if (maximumRow < 0 || compareRows(vector, row, maximumRow) > 0) {
+                if (maximumRow < 0 || Values.compareRows(vector, column.type(), row, maximumRow) > 0) {
                     maximumRow = row;
                 }
             }
@@ -174,23 +173,6 @@ public final class StatisticsCollector {
                 return hash;
             }
             return Values.hashValue(vector.getValue(column.type(), row));
-        }
-
-        private int compareRows(FlatVector vector, int left, int right) {
-            if (vector instanceof DoubleVector doubles) {
-                return Values.compareDoubles(doubles.values()[left], doubles.values()[right]);
-            } else if (vector instanceof BytesVector bytes) {
-                int[] starts = bytes.starts();
-                int[] lengths = bytes.lengths();
-                return Arrays.compareUnsigned(
-                        bytes.data(),
-                        starts[left],
-                        starts[left] + lengths[left],
-                        bytes.data(),
-                        starts[right],
-                        starts[right] + lengths[right]);
-            }
-            return Values.compareValues(vector.getValue(column.type(), left), vector.getValue(column.type(), right));
         }
     }
 }

@@ -30,6 +30,26 @@ public record ValueBounds(
         return value instanceof String text ? ByteString.copyFromUtf8(text) : value;
     }
 
+    /** Returns bounds of the rows of both. */
+    public ValueBounds mergeBounds(ValueBounds other) {
+        boolean hasNull = mayHaveNull || other.mayHaveNull;
+        if (!mayHaveValue || !other.mayHaveValue) {
+            ValueBounds values = mayHaveValue ? this : other;
+            return new ValueBounds(values.minimum, values.maximum, hasNull, values.mayHaveValue);
+        }
+        return new ValueBounds(
+                chooseOuterBound(minimum, other.minimum, -1),
+                chooseOuterBound(maximum, other.maximum, 1),
+                hasNull,
+                true);
+    }
+
+    private static @Nullable Object chooseOuterBound(@Nullable Object first, @Nullable Object second, int direction) {
+        return first == null || second == null
+                ? null
+                : Integer.signum(Values.compareValues(second, first)) == direction ? second : first;
+    }
+
     /** The bounds of the rows firstRow to endRow - 1 of a row group. */
     public record OfPage(int firstRow, int endRow, ValueBounds bounds) {}
 }

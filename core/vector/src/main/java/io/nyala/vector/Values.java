@@ -2,6 +2,7 @@ package io.nyala.vector;
 
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,26 @@ public final class Values {
     /** Treats -0 as equal to 0, and NaN as equal to itself and greater than every other value. */
     public static int compareDoubles(double left, double right) {
         return Double.compare(left + 0.0, right + 0.0);
+    }
+
+    /** Orders two rows of vector that are not NULL. */
+    public static int compareRows(FlatVector vector, DataType type, int left, int right) {
+        if (vector instanceof LongVector longs) {
+            return Long.compare(longs.values()[left], longs.values()[right]);
+        } else if (vector instanceof DoubleVector doubles) {
+            return compareDoubles(doubles.values()[left], doubles.values()[right]);
+        } else if (vector instanceof BytesVector bytes) {
+            int[] starts = bytes.starts();
+            int[] lengths = bytes.lengths();
+            return Arrays.compareUnsigned(
+                    bytes.data(),
+                    starts[left],
+                    starts[left] + lengths[left],
+                    bytes.data(),
+                    starts[right],
+                    starts[right] + lengths[right]);
+        }
+        return compareValues(vector.getValue(type, left), vector.getValue(type, right));
     }
 
     public static int compareLists(List<?> left, List<?> right) {

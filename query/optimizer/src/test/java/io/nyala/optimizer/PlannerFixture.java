@@ -18,6 +18,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.parser.SqlParser;
 import io.nyala.plan.ColumnAllocator;
@@ -25,10 +26,13 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanPrinter;
+import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
+import io.nyala.vector.ValueBounds;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +110,8 @@ final class PlannerFixture {
         addTable(changes, "customers", 1_000_000, 0, 0, "id:1000000 segment:5 region_id:20");
         addTable(changes, "depots", 1000, 0, 0, "id:1000 region_id:20 capacity:100");
         addTable(changes, "regions", 20, 0, 0, "id:20 zone:4");
+        addTableWithBounds(changes, "parcels", true);
+        addTableWithBounds(changes, "old_parcels", false);
         return MetadataSnapshot.empty().withUncommitted(changes);
     }
 
@@ -155,5 +161,49 @@ final class PlannerFixture {
                 keys.stream().map(Column::id).toList()));
         changes.add(new Change.AddFiles(tableId, files, WriteStatistics.EMPTY));
         changes.add(new Operation.SetStatistics(tableId, statistics));
+    }
+
+    /**
+     * Adds 5,000 files of 100 rows. File n has the ids from 100 n, the hour n after FIRST_DAY, codes that start with "parcel-n-"
+     * in four digits, and a weight from 1 to 50, or NULL in file 7. No file has the column note.
+     */
+    private static void addTableWithBounds(List<Change> changes, String name, boolean isExact) {
+        int tableId = MetadataSnapshot.FIRST_OBJECT_ID + changes.size();
+        List<Column> columns = List.of(
+                new Column(1, "id", DataType.BIGINT, false),
+                new Column(2, "at", DataType.TIMESTAMPTZ, false),
+                new Column(3, "code", DataType.TEXT, false),
+                new Column(4, "weight", DataType.DOUBLE, false),
+                new Column(5, "note", DataType.TEXT, false));
+        ColumnMapping mapping = ColumnMapping.of(columns.subList(0, 4), List.of());
+        List<NewFile> files = new ArrayList<>();
+        for (int index = 0; index < 5000; index++) {
+            long micros = (FIRST_DAY.toEpochDay() * 24 + index) * 3_600_000_000L;
+            BoundsCollector bounds = new BoundsCollector(columns.subList(0, 4), List.of(1, 2, 3, 4));
+            bounds.addBatch(Batch.fromRows(
+                    columns.stream().limit(4).map(Column::type).toList(),
+                    List.of(
+                            Arrays.asList(
+                                    100L * index, micros, "parcel-%04d-a".formatted(index), index == 7 ? null : 1.0),
+                            Arrays.asList(
+                                    100L * index + 99,
+                                    micros + 3_599_000_000L,
+                                    "parcel-%04d-z".formatted(index),
+                                    50.0))));
+            if (!isExact) {
+                bounds.addBounds(0, ValueBounds.ofValue(100L * index));
+            }
+            files.add(new NewFile(
+                    FileIds.createFileId(tableId, index),
+                    2000,
+                    100,
+                    0,
+                    List.of("worker-1"),
+                    mapping,
+                    List.of(),
+                    bounds.build()));
+        }
+        changes.add(new Change.CreateTable(tableId, PUBLIC_SCHEMA_ID, name, OWNER_ID, columns, List.of()));
+        changes.add(new Change.AddFiles(tableId, files, WriteStatistics.EMPTY));
     }
 }

@@ -9,7 +9,6 @@ import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnSketch;
 import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.Extensions;
-import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.Operation;
@@ -175,16 +174,6 @@ public final class BinaryReader {
 
     public Operation.RecordMerge readMerge() {
         return new Operation.RecordMerge(readList(this::readLong), readList(this::readLong));
-    }
-
-    public FileAttributes readFileAttributes() {
-        int[] tags = new int[readInt()];
-        long[] values = new long[tags.length];
-        for (int index = 0; index < tags.length; index++) {
-            tags[index] = readInt();
-            values[index] = readLong();
-        }
-        return new FileAttributes(tags, values);
     }
 
     public ViewDefinition readViewDefinition() {

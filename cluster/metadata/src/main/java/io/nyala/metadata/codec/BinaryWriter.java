@@ -7,7 +7,6 @@ import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnSketch;
 import io.nyala.metadata.ColumnStatistics;
 import io.nyala.metadata.Extensions;
-import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.Operation;
@@ -104,12 +103,6 @@ public final class BinaryWriter {
             }
             case WriteHorizon horizon -> writeFields(horizon.nextWriteId(), new TreeSet<>(horizon.openWriteIds()));
             case Operation.RecordMerge merge -> writeFields(merge.sourceFileIds(), merge.mergedFileIds());
-            case FileAttributes attributes -> {
-                writeFields(attributes.getCount());
-                for (int index = 0; index < attributes.getCount(); index++) {
-                    writeFields(attributes.getTag(index), attributes.getValue(index));
-                }
-            }
             case ColumnMapping mapping -> writeFields(mapping.namesByColumnId());
             case ViewDefinition view ->
                 writeFields(view.sqlText(), view.columns(), view.searchPath(), view.dependencies());

@@ -1,8 +1,11 @@
 package io.nyala.metadata.manifest;
 
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.codec.Blob;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The manifests of one table with their totals. Small appends go to a tail manifest of about TAIL_FILE_COUNT entries,
@@ -42,6 +45,30 @@ public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long
             }
         }
         return new Removal(createSuccessor(remainingBlobs, removedBlobs, -1), removedBlobs);
+    }
+
+    /** Gives each of fileIds, of which there is at least one, its entry of attributes. */
+    public ManifestList replaceAttributes(List<Long> fileIds, List<FileAttributes> attributes) {
+        Map<Long, FileAttributes> attributesByFileId = new HashMap<>();
+        for (int index = 0; index < fileIds.size(); index++) {
+            attributesByFileId.put(fileIds.get(index), attributes.get(index));
+        }
+        FileSelector selector = FileSelector.ofFileIds(fileIds);
+        List<Blob> newBlobs = new ArrayList<>();
+        for (Blob blob : blobs) {
+            PackedManifest manifest = new PackedManifest(blob);
+            newBlobs.add(
+                    selector.selectFiles(manifest).length == 0
+                            ? blob
+                            : ManifestWriter.writeEntries(manifest.getEntries().stream()
+                                            .map(entry -> new ManifestEntry(
+                                                    entry.file(),
+                                                    attributesByFileId.getOrDefault(
+                                                            entry.file().fileId(), entry.attributes())))
+                                            .toList())
+                                    .getFirst());
+        }
+        return new ManifestList(List.copyOf(newBlobs), fileCount, rowCount, sizeBytes);
     }
 
     private static int[] complementIndexes(int[] indexes, int count) {

@@ -37,7 +37,6 @@ public final class PackedManifest implements Manifest {
     private final KeyColumn[] keys;
     private final int headerEnd;
     private final int attributeHeaderOffset;
-    private volatile @Nullable List<PackedAttribute> attributes;
     private int columnsEnd;
     private int dictionaryBytes;
 
@@ -135,23 +134,32 @@ public final class PackedManifest implements Manifest {
                 getRowCount(fileIndex),
                 (int) checksums.getValue(fileIndex),
                 getReplicaSetId(fileIndex),
-                (int) mappingIds.getValue(fileIndex),
+                getColumnMappingId(fileIndex),
                 getPartitionValues(fileIndex));
     }
 
     @Override
-    public @Nullable AttributeColumn findAttribute(int tag) {
-        for (PackedAttribute attribute : getAttributeColumns()) {
-            if (attribute.tag() == tag) {
-                return attribute;
+    public int getColumnMappingId(int fileIndex) {
+        return (int) mappingIds.getValue(fileIndex);
+    }
+
+    @Override
+    public @Nullable AttributeColumn[] findAttributes(int firstTag, int tagCount) {
+        @Nullable AttributeColumn[] found = new AttributeColumn[tagCount];
+        for (PackedAttribute attribute : readAttributeColumns(firstTag + tagCount)) {
+            if (attribute.tag() >= firstTag) {
+                found[attribute.tag() - firstTag] = attribute;
             }
         }
-        return null;
+        return found;
     }
 
     @Override
     public FileAttributes getAttributes(int fileIndex) {
-        List<PackedAttribute> columns = getAttributeColumns();
+        return getAttributes(readAttributeColumns(Integer.MAX_VALUE), fileIndex);
+    }
+
+    private static FileAttributes getAttributes(List<PackedAttribute> columns, int fileIndex) {
         int[] tags = new int[columns.size()];
         long[] values = new long[columns.size()];
         int count = 0;
@@ -164,8 +172,9 @@ public final class PackedManifest implements Manifest {
     }
 
     public List<ManifestEntry> getEntries() {
+        List<PackedAttribute> columns = readAttributeColumns(Integer.MAX_VALUE);
         return IntStream.range(0, fileCount)
-                .mapToObj(index -> new ManifestEntry(getFile(index), getAttributes(index)))
+                .mapToObj(index -> new ManifestEntry(getFile(index), getAttributes(columns, index)))
                 .toList();
     }
 
@@ -198,7 +207,8 @@ public final class PackedManifest implements Manifest {
                             : ManifestColumns.Key.ofDictionaryIndexes(numbers, key.getDictionary()));
         }
         SortedMap<Integer, ManifestColumns.Attribute> attributesByTag = new TreeMap<>();
-        getAttributeColumns().forEach(column -> attributesByTag.put(column.tag(), column.selectValues(fileIndexes)));
+        readAttributeColumns(Integer.MAX_VALUE)
+                .forEach(column -> attributesByTag.put(column.tag(), column.selectValues(fileIndexes)));
         attributesByTag
                 .values()
                 .removeIf(attribute -> attribute.presentIndexes().isEmpty());
@@ -210,18 +220,18 @@ public final class PackedManifest implements Manifest {
         return maximum >= fileIds.base() && minimum - fileIds.base() < 1L << rangeBits;
     }
 
-    private List<PackedAttribute> getAttributeColumns() {
-        List<PackedAttribute> columns = attributes;
-        if (columns == null) {
-            columns = new ArrayList<>();
-            BinaryReader header =
-                    new BinaryReader(buffer.slice(attributeHeaderOffset, headerEnd - attributeHeaderOffset));
-            for (int offset = columnsEnd + dictionaryBytes;
-                    !header.isAtEnd();
-                    offset = columns.getLast().getEndOffset()) {
-                columns.add(PackedAttribute.readAttribute(header, buffer, offset, fileCount));
+    /** Returns the columns whose tag is below endTag. */
+    private List<PackedAttribute> readAttributeColumns(int endTag) {
+        List<PackedAttribute> columns = new ArrayList<>();
+        BinaryReader header = new BinaryReader(buffer.slice(attributeHeaderOffset, headerEnd - attributeHeaderOffset));
+        for (int offset = columnsEnd + dictionaryBytes;
+                !header.isAtEnd();
+                offset = columns.getLast().getEndOffset()) {
+            PackedAttribute column = PackedAttribute.readAttribute(header, buffer, offset, fileCount);
+            if (column.tag() >= endTag) {
+                break;
             }
-            attributes = columns;
+            columns.add(column);
         }
         return columns;
     }

@@ -2,6 +2,7 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.NewFile;
@@ -83,6 +84,9 @@ public final class ChangeReader {
             case VERIFY_TABLES -> new Change.VerifyTables(in.readInt(), in.readInts());
             case RECORD_DIGESTED_LABEL -> new Change.RecordLabel(in.readInt(), in.readString(), in.readLong());
             case RECORD_IMPORT -> new Change.RecordImport(in.readInt(), in.readBytes(), in.readBoolean());
+            case SET_FILE_ATTRIBUTES ->
+                new Change.SetFileAttributes(
+                        in.readInt(), in.readList(in::readLong), FileAttributes.decodeList(in.readBytes()));
             case RECORD_MERGE -> in.readMerge();
             case REPLACE_FILES -> new Change.ReplaceFiles(in.readInt(), in.readList(in::readLong), readFiles());
             case RECORD_LABEL -> new Change.RecordLabel(in.readInt(), in.readString());

@@ -2,6 +2,7 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.Operation;
@@ -126,6 +127,12 @@ public final class ChangeWriter {
                         c.baseVersion(),
                         c.baseHorizon(),
                         c.baseRowCount());
+            case Change.SetFileAttributes c ->
+                List.of(
+                        ChangeTag.SET_FILE_ATTRIBUTES,
+                        c.tableId(),
+                        c.fileIds(),
+                        FileAttributes.encodeList(c.attributes()));
             case Change.VerifyTables c -> List.of(ChangeTag.VERIFY_TABLES, c.schemaId(), c.tableIds());
             case Change.RecordLabel c
             when c.contentDigest() != 0 ->

@@ -113,6 +113,12 @@ record FileEditor(MetadataState state) {
         state.putRelation(table.withFiles(table.mappingBlobs, removal.remaining()));
     }
 
+    void setFileAttributes(Change.SetFileAttributes change) {
+        TableState table = state.requireTable(change.tableId());
+        state.putRelation(table.withFiles(
+                table.mappingBlobs, table.manifestList.replaceAttributes(change.fileIds(), change.attributes())));
+    }
+
     void recordMerge(Operation.RecordMerge merge) {
         state.merges = state.merges.plus(
                 state.version,

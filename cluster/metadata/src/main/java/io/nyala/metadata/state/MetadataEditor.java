@@ -126,6 +126,7 @@ public final class MetadataEditor {
             case Change.AlterColumnType alter -> new ColumnEditor(state, alter.tableId()).alterColumnType(alter);
             case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);
             case Change.DropPartitions drop -> new FileEditor(state).dropPartitions(drop);
+            case Change.SetFileAttributes set -> new FileEditor(state).setFileAttributes(set);
             case Change.UpdateReplicaSet update -> new FileEditor(state).updateReplicaSet(update);
             case Change.CreateSchema create -> relations.createSchema(create);
             case Change.RenameSchema rename -> relations.renameSchema(rename);

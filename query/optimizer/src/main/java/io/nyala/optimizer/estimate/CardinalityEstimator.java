@@ -136,7 +136,9 @@ public final class CardinalityEstimator {
     }
 
     private double estimateScan(TableScan scan, ColumnEstimates columns) {
-        PrunedScan pruned = pruner.pruneScan(scan);
+        PrunedScan files = pruner.pruneScan(scan);
+        // The selectivities refer to the whole table, and so already include what the bounds of files exclude.
+        PrunedScan pruned = files.getPartitions();
         TableStatistics statistics = pruned.getTable().getStatistics();
         ColumnSource source = new ColumnSource((double) pruned.getRowCount());
         for (ScanColumn column : scan.columns()) {
@@ -154,7 +156,11 @@ public final class CardinalityEstimator {
             }
         }
         double selectivity = FilterSelectivity.applyConjuncts(pruned.getRowConjuncts(scan), columns);
-        source.filteredRowCount = Math.max(1, (double) pruned.getRowCount() * selectivity);
+        source.filteredRowCount = Math.max(
+                1,
+                files.getRowConjuncts(scan).isEmpty()
+                        ? (double) files.getRowCount()
+                        : Math.min((double) files.getRowCount(), (double) pruned.getRowCount() * selectivity));
         return source.filteredRowCount;
     }
 

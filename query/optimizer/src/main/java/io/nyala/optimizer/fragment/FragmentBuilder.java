@@ -60,7 +60,7 @@ final class FragmentBuilder {
     Branch createScan(TableScan scan, boolean isReplicated, long minRowCount) {
         PrunedScan pruned = pruner.pruneScan(scan);
         Expression filter = combineConjuncts(pruned.getRowConjuncts(scan));
-        List<DataFile> files = pruned.listFiles(filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE);
+        List<DataFile> files = pruner.listFiles(scan, filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE);
         if (files.isEmpty()) {
             return Branch.createOnCoordinator(Plans.createEmpty(scan.outputs()));
         }

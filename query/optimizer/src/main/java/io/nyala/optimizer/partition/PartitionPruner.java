@@ -2,7 +2,6 @@ package io.nyala.optimizer.partition;
 
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
-import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.ExpressionCompiler;
@@ -12,116 +11,174 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
+import io.nyala.metadata.DataFile;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.bounds.ColumnBounds;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.ValueBounds;
+import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the files of a scan: first whole manifests by their key ranges, then entries by a vectorized evaluation of
- * the conditions on the partition key. Results are cached for the statement.
+ * Selects the files of a scan: whole manifests by their key ranges, entries by a vectorized evaluation of the conditions
+ * on the partition key, and then by the bounds of the other columns. Results are cached for the statement.
  */
 public final class PartitionPruner {
+    private record CacheKey(long tableId, List<Expression> conjuncts) {}
+
+    private record OrderedFile(DataFile file, @Nullable Object bound) {}
+
     private final PlanningContext context;
-    private final Map<Long, List<PrunedScan>> resultsByTableId = new HashMap<>();
+    private final Map<CacheKey, PrunedScan> partitionsByKeyConjuncts = new HashMap<>();
+    private final Map<CacheKey, PrunedScan> filesByConjuncts = new HashMap<>();
+    private final Map<Column, SortKey> preferredOrders = new HashMap<>();
 
     public PartitionPruner(PlanningContext context) {
         this.context = context;
     }
 
-    /** Returns the index in the partition key of each of its columns that scan reads. */
-    static Map<Column, Integer> getKeyIndexes(TableScan scan) {
-        Map<Column, Integer> keyIndexes = new LinkedHashMap<>();
-        for (ScanColumn column : scan.columns()) {
-            if (column.partitionKeyIndex() >= 0) {
-                keyIndexes.put(column.column(), column.partitionKeyIndex());
-            }
-        }
-        return keyIndexes;
+    public PrunedScan pruneScan(TableScan scan) {
+        return filesByConjuncts.computeIfAbsent(new CacheKey(scan.tableId(), splitConjuncts(scan.filter())), _ -> {
+            PrunedScan partitions = prunePartitions(scan);
+            return partitions.getRowConjuncts(scan).isEmpty() || !context.isEnabled(OptionalRule.PRUNE_PARTITIONS)
+                    ? partitions
+                    : FilePruner.pruneFiles(partitions, createScanBounds(scan), context.evaluationContext());
+        });
     }
 
-    public PrunedScan pruneScan(TableScan scan) {
-        Map<Column, Integer> keyIndexes =
-                context.isEnabled(OptionalRule.PRUNE_PARTITIONS) ? getKeyIndexes(scan) : Map.of();
+    /**
+     * Returns the first files of scan that together hold at least minRowCount rows, or else all. For a TopN they ascend by
+     * the bound that comes first in its order; a worker reads its files backward for a descending one.
+     */
+    public List<DataFile> listFiles(TableScan scan, long minRowCount) {
+        PrunedScan pruned = pruneScan(scan);
+        SortKey key = scan.outputs().stream()
+                .map(preferredOrders::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        if (key == null || minRowCount != Long.MAX_VALUE) {
+            return pruned.listFiles(minRowCount);
+        }
+        ScanBounds scanBounds = createScanBounds(scan);
+        List<OrderedFile> files = new ArrayList<>();
+        for (FileSelection selection : pruned.getSelections()) {
+            ColumnBounds bounds = scanBounds.readBounds(selection.manifest(), scanBounds.findColumnIndex(key.column()));
+            for (int index = 0; index < selection.fileCount(); index++) {
+                int fileIndex = selection.getFileIndex(index);
+                files.add(new OrderedFile(
+                        selection.manifest().getFile(fileIndex),
+                        TopThreshold.getFirstBound(bounds.getFileBounds(fileIndex), key)));
+            }
+        }
+        files.sort((left, right) -> Values.compareValues(left.bound(), right.bound()));
+        return Plans.mapList(files, OrderedFile::file);
+    }
+
+    void preferOrder(SortKey key) {
+        preferredOrders.putIfAbsent(key.column(), key);
+    }
+
+    TopThreshold findThreshold(TableScan scan, SortKey key, long rowCount) {
+        return new TopThreshold(pruneScan(scan), createScanBounds(scan), key, rowCount);
+    }
+
+    private ScanBounds createScanBounds(TableScan scan) {
+        return new ScanBounds(getTable(scan), scan, context.isEnabled(OptionalRule.PRUNE_FILES));
+    }
+
+    private TableMetadata getTable(TableScan scan) {
+        return context.snapshot().findTable(Math.toIntExact(scan.tableId())).orElseThrow();
+    }
+
+    private PrunedScan prunePartitions(TableScan scan) {
+        Set<Column> keyColumns = new HashSet<>();
+        for (ScanColumn column : scan.columns()) {
+            if (column.partitionKeyIndex() >= 0 && context.isEnabled(OptionalRule.PRUNE_PARTITIONS)) {
+                keyColumns.add(column.column());
+            }
+        }
         List<Expression> keyConjuncts = new ArrayList<>();
         for (Expression conjunct : splitConjuncts(scan.filter())) {
-            if (Predicates.dependsOnlyOn(conjunct, keyIndexes.keySet())) {
+            if (Predicates.dependsOnlyOn(conjunct, keyColumns)) {
                 keyConjuncts.add(conjunct);
-            } else if (conjunct instanceof Or && Predicates.usesAny(conjunct, keyIndexes.keySet())) {
-                keyConjuncts.addAll(splitConjuncts(Predicates.weakenCondition(conjunct, keyIndexes.keySet())));
+            } else if (conjunct instanceof Or && Predicates.usesAny(conjunct, keyColumns)) {
+                keyConjuncts.addAll(splitConjuncts(Predicates.weakenCondition(conjunct, keyColumns)));
             }
         }
         try {
-            return findFiles(scan.tableId(), keyConjuncts, keyIndexes);
+            return findPartitions(scan, keyConjuncts);
         } catch (NyalaException _) {
             // The error is raised only if a row that passes the other conditions reaches the failing one.
-            return findFiles(scan.tableId(), Plans.filterList(keyConjuncts, Predicates::isSafeToDuplicate), keyIndexes);
+            return findPartitions(scan, Plans.filterList(keyConjuncts, Predicates::isSafeToDuplicate));
         }
     }
 
-    private PrunedScan findFiles(long tableId, List<Expression> keyConjuncts, Map<Column, Integer> keyIndexes) {
-        List<PrunedScan> results = resultsByTableId.computeIfAbsent(tableId, _ -> new ArrayList<>());
-        for (PrunedScan result : results) {
-            if (result.getKeyConjuncts().equals(keyConjuncts)) {
-                return result;
-            }
-        }
-        TableMetadata table =
-                context.snapshot().findTable(Math.toIntExact(tableId)).orElseThrow();
-        PrunedScan result = new PrunedScan(table, keyConjuncts);
-        if (keyConjuncts.isEmpty()) {
-            table.getManifests().forEach(result::addManifest);
-        } else {
-            addMatchingFiles(result, combineConjuncts(keyConjuncts), keyIndexes);
-        }
-        results.add(result);
-        return result;
+    private PrunedScan findPartitions(TableScan scan, List<Expression> keyConjuncts) {
+        return partitionsByKeyConjuncts.computeIfAbsent(new CacheKey(scan.tableId(), keyConjuncts), _ -> {
+            TableMetadata table = getTable(scan);
+            return new PrunedScan(
+                    table,
+                    keyConjuncts,
+                    keyConjuncts.isEmpty()
+                            ? Plans.mapList(table.getManifests(), FileSelection::ofManifest)
+                            : selectPartitions(table, scan, combineConjuncts(keyConjuncts)));
+        });
     }
 
-    private void addMatchingFiles(PrunedScan result, Expression condition, Map<Column, Integer> keyIndexes) {
-        List<Column> columns = List.copyOf(Expressions.getColumns(condition));
+    private List<FileSelection> selectPartitions(TableMetadata table, TableScan scan, Expression condition) {
+        Set<Column> usedColumns = Expressions.getColumns(condition);
+        List<ScanColumn> keyColumns = Plans.filterList(scan.columns(), column -> usedColumns.contains(column.column()));
+        List<Column> columns = Plans.mapList(keyColumns, ScanColumn::column);
         BoundsEvaluator evaluator = new BoundsEvaluator(condition, columns, context.evaluationContext());
         RowFilter rowFilter = ExpressionCompiler.compileFilter(condition, columns, context.evaluationContext());
-        for (Manifest manifest : result.getTable().getManifests()) {
-            ValueBounds[] bounds = columns.stream()
-                    .map(keyIndexes::get)
-                    .map(keyIndex -> ValueBounds.ofRange(
-                            manifest.getKeyMinimum(keyIndex),
-                            manifest.getKeyMaximum(keyIndex),
-                            manifest.hasNullKey(keyIndex)))
-                    .toArray(ValueBounds[]::new);
-            if (evaluator.evaluateCondition(bounds) == BoundsEvaluator.Outcome.NO_ROW) {
-                continue;
+        ValueBounds[] bounds = new ValueBounds[columns.size()];
+        List<FileSelection> selections = new ArrayList<>();
+        for (Manifest manifest : table.getManifests()) {
+            for (int index : evaluator.getUsedColumnIndexes()) {
+                bounds[index] = ColumnBounds.ofPartitionKey(
+                                manifest,
+                                keyColumns.get(index).partitionKeyIndex(),
+                                columns.get(index).type())
+                        .getManifestBounds();
             }
-            Vector[] keys = new Vector[columns.size()];
-            Arrays.setAll(
-                    keys,
-                    index -> manifest.getKeyVector(
-                            requireNonNull(keyIndexes.get(columns.get(index))),
-                            columns.get(index).type()));
-            int fileCount = manifest.getFileCount();
-            int[] fileIndexes = new int[fileCount];
-            int selectedCount = rowFilter.filterRows(
-                    new Batch(keys, fileCount), RowRanges.getSequence(fileCount), fileCount, fileIndexes);
-            if (selectedCount == fileCount) {
-                result.addManifest(manifest);
-            } else {
-                result.addFiles(manifest, fileIndexes, selectedCount);
+            BoundsEvaluator.Outcome outcome = evaluator.evaluateCondition(bounds);
+            if (outcome == BoundsEvaluator.Outcome.EVERY_ROW) {
+                selections.add(FileSelection.ofManifest(manifest));
+            } else if (outcome == BoundsEvaluator.Outcome.UNKNOWN) {
+                Vector[] keys = new Vector[columns.size()];
+                Arrays.setAll(
+                        keys,
+                        index -> manifest.getKeyVector(
+                                keyColumns.get(index).partitionKeyIndex(),
+                                columns.get(index).type()));
+                int fileCount = manifest.getFileCount();
+                int[] fileIndexes = new int[fileCount];
+                int selectedCount = rowFilter.filterRows(
+                        new Batch(keys, fileCount), RowRanges.getSequence(fileCount), fileCount, fileIndexes);
+                if (selectedCount > 0) {
+                    selections.add(new FileSelection(manifest, fileIndexes, selectedCount, FileSelection.ALL_MATCH));
+                }
             }
         }
+        return selections;
     }
 }

@@ -6,7 +6,8 @@ import io.nyala.optimizer.join.DeduplicateBuildSides;
 import io.nyala.optimizer.join.ReduceAsofInputs;
 import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.numeric.SplitNumericScales;
-import io.nyala.optimizer.partition.FoldPartitionExtremes;
+import io.nyala.optimizer.partition.FoldExtremes;
+import io.nyala.optimizer.partition.PruneTopFiles;
 import io.nyala.optimizer.rule.AggregateEagerly;
 import io.nyala.optimizer.rule.CascadeGroupingSets;
 import io.nyala.optimizer.rule.FilterRanksEarly;
@@ -91,7 +92,7 @@ final class OptimizerPasses {
                     Trigger.ALWAYS,
                     SIMPLIFY_EXPRESSIONS,
                     PUSH_PREDICATES,
-                    runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldPartitionExtremes(state.pruner()))),
+                    runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldExtremes(state.pruner()))),
             createPhase(
                     Trigger.SUBQUERY,
                     runAlways(state -> new DecorrelateSubqueries(state.context(), state.sharedPlans())),
@@ -131,6 +132,7 @@ final class OptimizerPasses {
             createPhase(
                     Trigger.ALWAYS,
                     runIfEnabled(OptionalRule.PUSH_LIMITS, _ -> new PushLimits()),
+                    runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new PruneTopFiles(state.pruner())),
                     PRUNE_COLUMNS,
                     MERGE_PROJECTIONS,
                     runIfEnabled(OptionalRule.FILTER_RANKS_EARLY, FilterRanksEarly::new),

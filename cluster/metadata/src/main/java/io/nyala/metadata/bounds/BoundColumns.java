@@ -1,0 +1,92 @@
+package io.nyala.metadata.bounds;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.AttributeColumn;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.Extension;
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Chooses the columns for which the new files of a table get bounds. */
+public final class BoundColumns {
+    /** With the 17 bytes of its other fields, a file takes at most 100 bytes of a manifest, and usually half of that. */
+    private static final int BUDGET_BYTES = 80;
+
+    private BoundColumns() {}
+
+    /** Returns the stored columns that can have bounds. */
+    public static List<Column> listCandidates(TableMetadata table) {
+        List<Column> partitionKey = table.getPartitionKey();
+        return table.getColumns().stream()
+                .filter(column -> BoundsCodec.getMaxBytes(column.type()) > 0 && !partitionKey.contains(column))
+                .toList();
+    }
+
+    public static List<Integer> chooseColumnIds(TableMetadata table) {
+        ByteString preferredIds = table.getExtensions().getValue(Extension.TABLE_BOUND_COLUMNS);
+        return chooseColumnIds(table, preferredIds.isEmpty() ? List.of() : new BinaryReader(preferredIds).readInts());
+    }
+
+    /**
+     * Fills the budget with preferredIds, and then by guess: the first column, which is usually a key, and the first time
+     * column; other times and bigints; other numbers. Other text needs to be preferred.
+     */
+    public static List<Integer> chooseColumnIds(TableMetadata table, List<Integer> preferredIds) {
+        List<Column> candidates = listCandidates(table);
+        Set<Column> ranked = new LinkedHashSet<>();
+        preferredIds.forEach(columnId ->
+                table.findColumn(columnId).filter(candidates::contains).ifPresent(ranked::add));
+        candidates.stream().limit(1).forEach(ranked::add);
+        candidates.stream().filter(BoundColumns::isTime).limit(1).forEach(ranked::add);
+        candidates.stream()
+                .filter(column -> isTime(column) || column.type().kind() == TypeKind.BIGINT)
+                .forEach(ranked::add);
+        candidates.stream().filter(column -> !BoundsCodec.isText(column.type())).forEach(ranked::add);
+        List<Integer> columnIds = new ArrayList<>();
+        int remainingBytes = BUDGET_BYTES;
+        for (Column column : ranked) {
+            if (BoundsCodec.getMaxBytes(column.type()) <= remainingBytes) {
+                remainingBytes -= BoundsCodec.getMaxBytes(column.type());
+                columnIds.add(column.id());
+            }
+        }
+        return columnIds;
+    }
+
+    public static Change createPreference(int tableId, List<Integer> preferredIds) {
+        return new Change.SetExtension(
+                tableId,
+                Extension.TABLE_BOUND_COLUMNS,
+                new BinaryWriter().writeFields(preferredIds).toBytes());
+    }
+
+    /** Returns the indexes of the files that hold column, and whose bounds of it have never been computed. */
+    public static BitSet findFilesWithoutBounds(TableMetadata table, Manifest manifest, Column column) {
+        AttributeColumn flags =
+                manifest.findAttribute(new BoundsCodec(column.id(), column.type()).getFirstTag() + BoundsCodec.FLAGS);
+        BitSet fileIndexes = new BitSet();
+        for (int index = 0; (flags == null || !flags.isComplete()) && index < manifest.getFileCount(); index++) {
+            fileIndexes.set(
+                    index,
+                    (flags == null || !flags.hasValue(index))
+                            && table.getColumnMapping(manifest.getColumnMappingId(index))
+                                            .findName(column.id())
+                                    != null);
+        }
+        return fileIndexes;
+    }
+
+    private static boolean isTime(Column column) {
+        TypeKind kind = column.type().kind();
+        return kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+    }
+}

@@ -1,0 +1,45 @@
+package io.nyala.metadata.bounds;
+
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.vector.DataType;
+import io.nyala.vector.ValueBounds;
+
+/** What one manifest proves about the values of one column. Confined to one thread. */
+public interface ColumnBounds {
+    ColumnBounds UNKNOWN = new Constant(ValueBounds.UNKNOWN);
+
+    static ColumnBounds ofPartitionKey(Manifest manifest, int keyIndex, DataType type) {
+        return new KeyBounds(manifest, keyIndex, type);
+    }
+
+    /** For a column that files hold. */
+    static ColumnBounds ofStoredColumn(TableMetadata table, Manifest manifest, int columnId, DataType type) {
+        return StoredBounds.readBounds(table, manifest, columnId, type);
+    }
+
+    ValueBounds getManifestBounds();
+
+    ValueBounds getFileBounds(int fileIndex);
+
+    /** Whether the file holds both of its bounds as values, if it has any value. */
+    boolean isExact(int fileIndex);
+
+    /** Bounds that are the same for every file. */
+    record Constant(ValueBounds bounds) implements ColumnBounds {
+        @Override
+        public ValueBounds getManifestBounds() {
+            return bounds;
+        }
+
+        @Override
+        public ValueBounds getFileBounds(int fileIndex) {
+            return bounds;
+        }
+
+        @Override
+        public boolean isExact(int fileIndex) {
+            return false;
+        }
+    }
+}
