@@ -56,6 +56,9 @@ public interface FileStore {
     CompletableFuture<ImportResult> importFiles(
             TableMetadata table, ImportOptions options, long writeId, ValueParser parser);
 
+    /** Reads the footers of the tree that importFiles would import. */
+    CompletableFuture<TreeDescription> describeTree(ImportOptions options);
+
     /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
     Executor getFileExecutor();
 }

@@ -84,6 +84,15 @@ public final class LocalFileStore implements FileStore {
     @Override
     public CompletableFuture<ImportResult> importFiles(
             TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
+        return refuseImport();
+    }
+
+    @Override
+    public CompletableFuture<TreeDescription> describeTree(ImportOptions options) {
+        return refuseImport();
+    }
+
+    private static <T> CompletableFuture<T> refuseImport() {
         return CompletableFuture.failedFuture(
                 new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "importing files requires a cluster"));
     }

@@ -16,6 +16,7 @@ import io.nyala.storage.external.ImportServer;
 import io.nyala.storage.external.MovedSources;
 import io.nyala.storage.external.PartitionPath.ValueParser;
 import io.nyala.storage.external.TableImport;
+import io.nyala.storage.external.TreeListing;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
@@ -32,6 +33,7 @@ import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaReports;
 import io.nyala.storage.transfer.ReplicaServer;
 import io.nyala.storage.transfer.RestoreSource;
+import io.nyala.storage.write.SortingWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,7 +96,7 @@ public final class StorageService implements FileStore, AutoCloseable {
                 .registerHandlers(transport, service.blockingExecutor);
         new BackupServer(service.directory, service.suspects).registerHandler(transport, service.blockingExecutor);
         service.registrations.addAll(service.reports.start());
-        service.maintenance.start(service, service.guardedMetadata);
+        service.maintenance.start(service.guardedMetadata);
         MovedSources movedSources = new MovedSources(config.importDirectory(), service.peers);
         service.maintenance.startPolling("cleanup of moved sources", movedSources::finishClosedWrites);
         new ImportServer(
@@ -106,6 +108,10 @@ public final class StorageService implements FileStore, AutoCloseable {
                         service.fileExecutor)
                 .registerHandlers(service.blockingExecutor);
         return service;
+    }
+
+    public void startCompaction(SortingWriter sortingWriter) {
+        maintenance.startCompaction(this, guardedMetadata, sortingWriter);
     }
 
     /** Returns the metadata service through which sessions must commit, so that their replicas are confirmed. */
@@ -171,6 +177,11 @@ public final class StorageService implements FileStore, AutoCloseable {
             return null;
         });
         return result;
+    }
+
+    @Override
+    public CompletableFuture<TreeDescription> describeTree(ImportOptions options) {
+        return CompletableFuture.supplyAsync(() -> TreeListing.describeTree(peers, options), blockingExecutor);
     }
 
     @Override

@@ -43,6 +43,9 @@ final class AlterParser {
         } else if (kind == ObjectKind.VIEW) {
             throw tokens.createSyntaxError();
         }
+        if (tokens.isAt("sort") && tokens.peekToken(1).getSyntax().equals("by")) {
+            return new AlterAction.SortBy(DefinitionParser.parseSortColumns(tokens));
+        }
         tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
         return switch (tokens.expectAny("add", "drop", "alter", "import")) {
             case "add" -> parseAddColumn(tokens);

@@ -73,15 +73,22 @@ final class DefinitionParser {
         String afterFirstColumn = tokens.peekToken(2).getSyntax();
         if (tokens.isAt("(") && !afterFirstColumn.equals(",") && !afterFirstColumn.equals(")")) {
             List<ColumnDefinition> columns = tokens.parseParenthesizedList(DefinitionParser::parseColumn);
-            return new Statement.CreateTable(name, ifNotExists, columns, parsePartitionColumns(tokens));
+            return new Statement.CreateTable(
+                    name, ifNotExists, columns, parsePartitionColumns(tokens), parseSortColumns(tokens));
         }
         List<String> columnNames = tokens.readOptionalColumnNames();
         List<String> partitionColumns = parsePartitionColumns(tokens);
+        List<String> sortColumns = parseSortColumns(tokens);
+        if (columnNames.isEmpty() && tokens.acceptSequence("from", "files")) {
+            return new Statement.CreateTableFromFiles(
+                    name, ifNotExists, partitionColumns, sortColumns, AlterParser.parseImportSource(tokens, false));
+        }
         tokens.expectTokens("as");
         Query query = QueryParser.parseQuery(tokens);
         boolean hasData = !tokens.acceptSequence("with", "no", "data");
         tokens.acceptSequence("with", "data");
-        return new Statement.CreateTableAs(name, ifNotExists, columnNames, partitionColumns, query, hasData);
+        return new Statement.CreateTableAs(
+                name, ifNotExists, columnNames, partitionColumns, sortColumns, query, hasData);
     }
 
     private static List<String> parsePartitionColumns(TokenStream tokens) {
@@ -93,6 +100,19 @@ final class DefinitionParser {
         return tokens.acceptSequence("partitioned", "by")
                 ? tokens.parseParenthesizedList(TokenStream::readIdentifier)
                 : List.of();
+    }
+
+    /** Returns an empty list for SORT BY (), and if there is no SORT BY. */
+    static List<String> parseSortColumns(TokenStream tokens) {
+        if (!tokens.acceptSequence("sort", "by") || tokens.acceptSequence("(", ")")) {
+            return List.of();
+        }
+        return tokens.parseParenthesizedList(_ -> {
+            String name = tokens.readIdentifier();
+            tokens.acceptToken("asc");
+            tokens.rejectFeature("an order other than ascending with NULL last in SORT BY", "desc", "nulls");
+            return name;
+        });
     }
 
     static ColumnDefinition parseColumn(TokenStream tokens) {

@@ -310,9 +310,16 @@ public sealed interface PlanNode {
      *
      * @param columns the input column for each table column; Column.name is not the table's column name
      * @param columnNames the table's name of each of columns
+     * @param sortColumnIds the table's SORT BY, in which each node sorts its rows; ids that are not in columns do not count
      * @param output a bytea column whose rows describe the written files and their statistics, for the commit
      */
-    record TableWrite(PlanNode input, long tableId, List<ScanColumn> columns, List<String> columnNames, Column output)
+    record TableWrite(
+            PlanNode input,
+            long tableId,
+            List<ScanColumn> columns,
+            List<String> columnNames,
+            List<Integer> sortColumnIds,
+            Column output)
             implements Unary {
         @Override
         public List<Column> getOutputColumns() {

@@ -115,7 +115,13 @@ public final class PlanTraversal {
             case RecursiveUnion union ->
                 new RecursiveUnion(union.workTableId(), first, last, union.isDistinct(), union.outputs());
             case TableWrite write ->
-                new TableWrite(first, write.tableId(), write.columns(), write.columnNames(), write.output());
+                new TableWrite(
+                        first,
+                        write.tableId(),
+                        write.columns(),
+                        write.columnNames(),
+                        write.sortColumnIds(),
+                        write.output());
         };
     }
 }

@@ -155,6 +155,7 @@ final class PlanWriter extends ExpressionWriter {
                 output.writeInt64NoTag(write.tableId());
                 writeList(write.columns(), this::writeScanColumn);
                 writeList(write.columnNames(), output::writeStringNoTag);
+                writeList(write.sortColumnIds(), output::writeUInt32NoTag);
                 writeColumn(write.output());
             }
         }

@@ -4,6 +4,7 @@ import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
 import io.nyala.cli.demo.DemoCommand;
+import io.nyala.cli.export.ExportCommand;
 import io.nyala.cli.load.LoadCommand;
 import io.nyala.cli.sql.SqlCommand;
 import io.nyala.common.NyalaException;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
             RecoverCommand.class,
             SqlCommand.class,
             LoadCommand.class,
+            ExportCommand.class,
             CertificateCommand.class,
             BackupCommand.class
         })

@@ -12,6 +12,7 @@ import io.nyala.daemon.web.ClusterOverview;
 import io.nyala.daemon.web.WebBackend;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
+import io.nyala.execution.LocalWriteRunner;
 import io.nyala.execution.scan.FileTableAccess;
 import io.nyala.execution.spill.SpillConfig;
 import io.nyala.health.MembershipClient;
@@ -86,6 +87,7 @@ final class WorkerNode implements Node {
                 settings.getValue(Setting.CATALOG_ADDRESSES)));
         ExecutionConfig executionConfig = createExecutionConfig(settings);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
+        storage.startCompaction(new LocalWriteRunner(engine));
         coordinator = new Coordinator(
                 transport,
                 membership,

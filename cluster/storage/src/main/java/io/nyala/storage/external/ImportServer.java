@@ -6,6 +6,8 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ChannelInput;
+import io.nyala.parquet.footer.FileSchema;
+import io.nyala.parquet.footer.FooterParser;
 import io.nyala.rpc.Connection;
 import io.nyala.storage.StorageErrors;
 import io.nyala.storage.external.FileInspector.Inspection;
@@ -22,6 +24,7 @@ import io.nyala.storage.proto.LinkImportRequest;
 import io.nyala.storage.proto.LinkImportResponse;
 import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
+import io.nyala.storage.proto.SampleFooter;
 import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
@@ -33,8 +36,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -144,11 +149,33 @@ public final class ImportServer {
             return ListImportResponse.newBuilder()
                     .setPathExists(true)
                     .addAllEntries(List.of(entries))
+                    .addAllFooters(
+                            request.getIncludesFooters() ? sampleFooters(files, pathFormatter, client) : List.of())
                     .addAllWarnings(warnings)
                     .build();
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(relativePath, e);
         }
+    }
+
+    /** Returns the footer of the first file with each distinct schema. */
+    private List<SampleFooter> sampleFooters(
+            List<SourceFile> files, Function<SourceFile, String> pathFormatter, Connection client) throws IOException {
+        Map<FileSchema, Integer> firstIndexes = new ConcurrentHashMap<>();
+        runInParallel(files, client, (file, index) -> {
+            try (ChannelInput input = new ChannelInput(file.path())) {
+                firstIndexes.merge(FooterParser.readFooter(input).schema(), index, Math::min);
+            } catch (NyalaException e) {
+                throw StorageErrors.addFileName(pathFormatter.apply(file), e);
+            }
+        });
+        List<SampleFooter> footers = new ArrayList<>();
+        for (int index : firstIndexes.values()) {
+            try (ChannelInput input = new ChannelInput(files.get(index).path())) {
+                footers.add(FooterBytes.readSample(pathFormatter.apply(files.get(index)), input));
+            }
+        }
+        return footers;
     }
 
     /** The end of a Parquet footer has the sizes, offsets and bounds of the last columns, so it changes with the rows. */

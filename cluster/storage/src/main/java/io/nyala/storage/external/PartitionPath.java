@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
 import io.nyala.vector.DataType;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +47,14 @@ public final class PartitionPath {
         return assignments;
     }
 
+    /** Returns the name of a directory that parseAssignments reads back as assignment. */
+    public static String formatAssignment(Assignment assignment) {
+        String text = assignment.text();
+        String value = text == null ? NULL_MARKER : encodeEscapes(text);
+        return encodeEscapes(assignment.name()).replaceFirst("^\\.", "%2E") + "="
+                + (NULL_MARKER.equals(text) ? value.replace("_", "%5F") : value);
+    }
+
     /** Throws unless each directory of pathInTree names one of columns, or coverage allows it not to. */
     public static void checkNames(String pathInTree, List<Column> columns, ColumnCoverage coverage) {
         List<String> names = getNames(parseAssignments(pathInTree));
@@ -79,6 +88,12 @@ public final class PartitionPath {
 
     private static List<String> getNames(List<Assignment> assignments) {
         return assignments.stream().map(Assignment::name).toList();
+    }
+
+    private static String encodeEscapes(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8)
+                .replace("+", "%20")
+                .replace("*", "%2A");
     }
 
     /** The JDK puts U+FFFD for the bytes of a file name or of an escape that it cannot decode. */

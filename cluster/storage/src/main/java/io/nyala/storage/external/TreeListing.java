@@ -7,7 +7,10 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.parquet.footer.FileSchema;
+import io.nyala.parquet.footer.FooterParser;
 import io.nyala.storage.ImportOptions;
+import io.nyala.storage.TreeDescription;
 import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
@@ -20,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,7 +34,7 @@ import java.util.stream.Stream;
  * @param path normalized
  * @param hasSkippedWorker whether a dead worker may have further files, or further replicas of these
  */
-record TreeListing(String path, Map<String, ListImportResponse> responsesByWorker, boolean hasSkippedWorker) {
+public record TreeListing(String path, Map<String, ListImportResponse> responsesByWorker, boolean hasSkippedWorker) {
     /** Throws if the tree has no files, unless options ask for new ones and the path exists. */
     static TreeListing listTree(Peers peers, ImportOptions options, ListImportRequest.Builder request) {
         String path = normalizePath(options.path());
@@ -74,6 +78,28 @@ record TreeListing(String path, Map<String, ListImportResponse> responsesByWorke
         TreeListing listing =
                 listTree(peers, options, ListImportRequest.newBuilder().setSkipsChecksums(skippedFiles != null));
         return skippedFiles == null ? listing : listing.selectNewFiles(peers, skippedFiles, options.isMove());
+    }
+
+    /** Reads only the footers of the files. */
+    public static TreeDescription describeTree(Peers peers, ImportOptions options) {
+        TreeListing listing = listTree(
+                peers,
+                options,
+                ListImportRequest.newBuilder().setSkipsChecksums(true).setIncludesFooters(true));
+        SortedMap<String, FileSchema> schemasByPath = new TreeMap<>();
+        listing.responsesByWorker
+                .values()
+                .forEach(response -> response.getFootersList()
+                        .forEach(sample -> schemasByPath.put(
+                                sample.getPath(),
+                                FooterParser.readFooter(new FooterBytes(sample)).schema())));
+        return new TreeDescription(
+                schemasByPath,
+                listing.streamEntries()
+                        .map(entry -> entry.getPath().substring(listing.path.length()))
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     static ImportedFiles.Entry identifyFile(ImportEntry entry) {

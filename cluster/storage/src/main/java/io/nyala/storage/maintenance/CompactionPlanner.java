@@ -1,8 +1,10 @@
 package io.nyala.storage.maintenance;
 
+import io.nyala.metadata.AttributeColumn;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.storage.write.SortOrder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -10,22 +12,29 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses small files to merge. A file qualifies once two consecutive rounds have seen it, so a partition that is
- * overwritten regularly is left alone, and one that receives appends all day is not.
+ * Chooses the files to rewrite: small ones, and in a table with SORT BY those that were not written in its order. A file
+ * qualifies once two consecutive rounds have seen it, so a partition that is overwritten regularly is left alone, and one
+ * that receives appends all day is not.
  */
 final class CompactionPlanner {
     static final int MIN_FILE_COUNT = 4;
-
     private static final int MAX_FILE_COUNT = 2000;
     private static final long SMALL_ROW_COUNT = 100_000;
     private static final long SMALL_SIZE_BYTES = 8 << 20;
     private static final long MAX_ROW_COUNT = 1 << 20;
     private static final long MAX_SIZE_BYTES = 128 << 20;
 
-    /** @param smallFileIds only of the partitions that had enough small files */
-    private record Observation(int manifestsHash, LongSet smallFileIds) {}
+    /** A sorted merge writes several files, whose key ranges do not overlap, so it takes this many times more input. */
+    private static final int SORTED_GROUP_FACTOR = 8;
+
+    /** @param candidateIds only of the partitions that had something to rewrite */
+    private record Observation(int stateHash, LongSet candidateIds) {}
+
+    private record Candidate(DataFile file, boolean isUnsorted) {}
 
     private Map<Integer, Observation> observationsByTableId = Map.of();
 
@@ -38,69 +47,83 @@ final class CompactionPlanner {
         Map<Integer, Observation> observations = new HashMap<>();
         for (TableMetadata table : tables) {
             Observation previous = observationsByTableId.get(table.getId());
-            int manifestsHash = table.getManifests().hashCode();
-            if (previous != null && previous.manifestsHash == manifestsHash && previous.smallFileIds.isEmpty()) {
+            SortOrder declaredOrder = SortOrder.of(table);
+            int stateHash = Objects.hash(table.getManifests(), declaredOrder);
+            if (previous != null && previous.stateHash == stateHash && previous.candidateIds.isEmpty()) {
                 observations.put(table.getId(), previous);
                 continue;
             }
-            LongSet smallFileIds = new LongOpenHashSet();
-            for (List<DataFile> partition : findFragmentedPartitions(table)) {
-                partition.forEach(file -> smallFileIds.add(file.fileId()));
-                List<DataFile> oldFiles = partition.stream()
-                        .filter(file -> previous != null && previous.smallFileIds.contains(file.fileId()))
+            SortOrder order = declaredOrder.findColumns(table.getColumns()).isEmpty() ? null : declaredOrder;
+            LongSet candidateIds = new LongOpenHashSet();
+            for (List<Candidate> partition : findCandidates(table, order)) {
+                partition.forEach(candidate -> candidateIds.add(candidate.file.fileId()));
+                List<Candidate> oldCandidates = partition.stream()
+                        .filter(candidate ->
+                                previous != null && previous.candidateIds.contains(candidate.file.fileId()))
                         .toList();
-                groupFiles(oldFiles).forEach(files -> merges.add(new Merge(table.getId(), files)));
+                for (List<Candidate> group : groupCandidates(oldCandidates, order == null ? 1 : SORTED_GROUP_FACTOR)) {
+                    merges.add(new Merge(
+                            table.getId(), group.stream().map(Candidate::file).toList()));
+                }
             }
-            observations.put(table.getId(), new Observation(manifestsHash, smallFileIds));
+            observations.put(table.getId(), new Observation(stateHash, candidateIds));
         }
         observationsByTableId = observations;
         return merges;
     }
 
-    /** Returns the small files of each partition that has enough of them. Manifests are sorted by partition. */
-    private static List<List<DataFile>> findFragmentedPartitions(TableMetadata table) {
-        List<List<DataFile>> partitions = new ArrayList<>();
-        List<DataFile> current = new ArrayList<>();
+    /** Returns the candidates of each partition whose rewrite is worthwhile. Manifests are sorted by partition. */
+    private static List<List<Candidate>> findCandidates(TableMetadata table, @Nullable SortOrder order) {
+        List<List<Candidate>> partitions = new ArrayList<>();
+        List<Candidate> current = new ArrayList<>();
         for (Manifest manifest : table.getManifests()) {
-            for (DataFile file : manifest.getFiles()) {
-                if (!current.isEmpty() && !current.getFirst().partitionValues().equals(file.partitionValues())) {
+            AttributeColumn orderIds = manifest.findAttribute(SortOrder.ATTRIBUTE_TAG);
+            for (int index = 0; index < manifest.getFileCount(); index++) {
+                DataFile file = manifest.getFile(index);
+                if (!current.isEmpty()
+                        && !current.getFirst().file.partitionValues().equals(file.partitionValues())) {
+                    addIfWorthwhile(partitions, current);
                     current = new ArrayList<>();
                 }
-                if (file.rowCount() < SMALL_ROW_COUNT && file.sizeBytes() < SMALL_SIZE_BYTES) {
-                    current.add(file);
-                    if (current.size() == MIN_FILE_COUNT) {
-                        partitions.add(current);
-                    }
+                boolean isUnsorted = order != null
+                        && (orderIds == null || !orderIds.hasValue(index) || orderIds.getValue(index) != order.getId());
+                if (isUnsorted || (file.rowCount() < SMALL_ROW_COUNT && file.sizeBytes() < SMALL_SIZE_BYTES)) {
+                    current.add(new Candidate(file, isUnsorted));
                 }
             }
             FileLists.yieldCarrier();
         }
+        addIfWorthwhile(partitions, current);
         return partitions;
     }
 
-    private static List<List<DataFile>> groupFiles(List<DataFile> files) {
-        List<List<DataFile>> groups = new ArrayList<>();
-        List<DataFile> group = new ArrayList<>();
+    private static List<List<Candidate>> groupCandidates(List<Candidate> candidates, int sizeFactor) {
+        List<List<Candidate>> groups = new ArrayList<>();
+        List<Candidate> group = new ArrayList<>();
         long rowCount = 0;
         long sizeBytes = 0;
-        for (DataFile file : files.stream()
-                .sorted(Comparator.comparingLong(DataFile::fileId))
+        for (Candidate candidate : candidates.stream()
+                .sorted(Comparator.comparingLong(each -> each.file.fileId()))
                 .toList()) {
-            if (group.isEmpty()
-                    || group.size() == MAX_FILE_COUNT
-                    || rowCount + file.rowCount() > MAX_ROW_COUNT
-                    || sizeBytes + file.sizeBytes() > MAX_SIZE_BYTES) {
+            if (group.size() == MAX_FILE_COUNT
+                    || rowCount + candidate.file.rowCount() > sizeFactor * MAX_ROW_COUNT
+                    || sizeBytes + candidate.file.sizeBytes() > sizeFactor * MAX_SIZE_BYTES) {
+                addIfWorthwhile(groups, group);
                 group = new ArrayList<>();
-                groups.add(group);
                 rowCount = 0;
                 sizeBytes = 0;
             }
-            group.add(file);
-            rowCount += file.rowCount();
-            sizeBytes += file.sizeBytes();
+            group.add(candidate);
+            rowCount += candidate.file.rowCount();
+            sizeBytes += candidate.file.sizeBytes();
         }
-        return groups.stream()
-                .filter(candidate -> candidate.size() >= MIN_FILE_COUNT)
-                .toList();
+        addIfWorthwhile(groups, group);
+        return groups;
+    }
+
+    private static void addIfWorthwhile(List<List<Candidate>> groups, List<Candidate> group) {
+        if (group.size() >= MIN_FILE_COUNT || group.stream().anyMatch(Candidate::isUnsorted)) {
+            groups.add(group);
+        }
     }
 }

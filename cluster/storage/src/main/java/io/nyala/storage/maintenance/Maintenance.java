@@ -11,6 +11,7 @@ import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaReports;
 import io.nyala.storage.transfer.Throttle;
+import io.nyala.storage.write.SortingWriter;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.ExecutorService;
@@ -70,8 +71,7 @@ public final class Maintenance {
         deleter = new FileDeleter(peers, directory, copier, pins, executor, MonotonicClock.SYSTEM);
     }
 
-    /** @param committer commits the results of compaction */
-    public void start(FileStore store, GuardedMetadataService committer) {
+    public void start(GuardedMetadataService committer) {
         peers.metadata().setDeletionListener(deletion -> {
             if (!executor.isShutdown()) {
                 deleter.submitDeletion(deletion);
@@ -93,12 +93,18 @@ public final class Maintenance {
         startPolling("repair", mover::moveReplicaSets);
         startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
         startPolling("deletion", deleter::deleteReleasedSets);
+    }
+
+    public void startCompaction(FileStore store, GuardedMetadataService committer, SortingWriter sortingWriter) {
         startLoop(
                 "compaction",
                 config.compactionDelay(),
                 config.compactionDelay(),
-                new Compactor(new Peers(peers.transport(), peers.membership(), committer), store, mergedFileCount)
-                        ::runRound);
+                new Compactor(
+                        new Peers(peers.transport(), peers.membership(), committer),
+                        store,
+                        sortingWriter,
+                        mergedFileCount)::runRound);
     }
 
     /** Runs task every POLL_INTERVAL on a thread of its own. */

@@ -53,6 +53,10 @@ public final class TableWriter implements AutoCloseable {
 
         long bufferedBytes;
 
+        // Only for sorted input, where the tasks of a partition run one after another and share one file.
+        CompletableFuture<?> lastTask = WRITABLE;
+        int queuedTaskCount;
+
         Partition(List<Object> values) {
             this.values = values;
         }
@@ -60,6 +64,7 @@ public final class TableWriter implements AutoCloseable {
 
     private final FileStore store;
     private final FileIdRange fileIds;
+    private final @Nullable SortOrder sortOrder;
 
     private final BatchPartitioner partitioner;
     private final List<Column> storedColumns;
@@ -76,11 +81,14 @@ public final class TableWriter implements AutoCloseable {
     private long memoryLimitBytes = MIN_MEMORY_BYTES;
     private long bufferedBytes;
     private long encodingBytes;
+    private @Nullable Partition currentPartition;
     private int idleFileCount;
     private int taskCount;
     private boolean isFinishing;
 
-    public TableWriter(FileStore store, WriteLayout layout, FileIdRange fileIds) {
+    /** @param sortOrder if not null, the rows arrive by partition and then in this order, which each file keeps */
+    public TableWriter(FileStore store, WriteLayout layout, FileIdRange fileIds, @Nullable SortOrder sortOrder) {
+        this.sortOrder = sortOrder;
         this.store = store;
         this.fileIds = fileIds;
 
@@ -164,6 +172,15 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private void appendRows(Partition partition, Vector[] columns, IntArrayList rows) {
+        if (sortOrder != null && partition != currentPartition) {
+            Partition previous = currentPartition;
+            currentPartition = partition;
+            if (previous != null && previous.buffer != null) {
+                flushBuffer(previous, previous.buffer);
+            } else if (previous != null) {
+                submitTask(previous, null, 0);
+            }
+        }
         int[] remainingRows = rows.elements();
         for (int remainingCount = rows.size(); remainingCount > 0; ) {
             RowBuffer buffer = partition.buffer == null ? new RowBuffer(storedTypes) : partition.buffer;
@@ -204,16 +221,31 @@ public final class TableWriter implements AutoCloseable {
     private void submitTask(Partition partition, @Nullable RowBuffer buffer, long byteCount) {
         encodingBytes += byteCount;
         taskCount++;
-        store.getFileExecutor().execute(() -> {
+        Runnable task = () -> {
             if (!result.isDone()) {
                 runTask(partition, buffer == null ? List.of() : buffer.buildBatches());
             }
             finishTask(byteCount);
-        });
+        };
+        if (sortOrder == null) {
+            store.getFileExecutor().execute(task);
+        } else {
+            partition.queuedTaskCount++;
+            partition.lastTask = partition
+                    .lastTask
+                    .thenRunAsync(task, store.getFileExecutor())
+                    .exceptionally(error -> {
+                        failWrite(error);
+                        return null;
+                    });
+        }
     }
 
     private void runTask(Partition partition, List<Batch> batches) {
         PendingFile file = takeIdleFile(partition);
+        if (file == null && batches.isEmpty()) {
+            return;
+        }
         try {
             file = file == null ? new PendingFile(store.createTemporaryPath(), storedColumns) : file;
             file.writeRowGroup(batches);
@@ -241,13 +273,18 @@ public final class TableWriter implements AutoCloseable {
     private synchronized @Nullable PendingFile takeIdleFile(Partition partition) {
         PendingFile file = partition.idleFiles.poll();
         idleFileCount -= file == null ? 0 : 1;
+        partition.queuedTaskCount -= sortOrder == null ? 0 : 1;
         return file;
     }
 
     private synchronized boolean offerIdleFile(Partition partition, PendingFile file) {
         if (result.isDone()) {
             throw new NyalaException(SqlState.QUERY_CANCELED, "the write was abandoned");
-        } else if (isFinishing || file.isFull() || idleFileCount >= MAX_OPEN_FILE_COUNT) {
+        }
+        boolean expectsRows = sortOrder == null
+                ? !isFinishing && idleFileCount < MAX_OPEN_FILE_COUNT
+                : partition.queuedTaskCount > 0 || (!isFinishing && partition == currentPartition);
+        if (!expectsRows || file.isFull()) {
             return false;
         }
         idleFileCount++;
@@ -309,7 +346,11 @@ public final class TableWriter implements AutoCloseable {
         WriteStatistics statistics = collectors.stream()
                 .map(StatisticsCollector::build)
                 .reduce(WriteStatistics.EMPTY, WriteStatistics::mergeStatistics);
-        return new Result(List.copyOf(storedFiles), statistics);
+        return new Result(
+                sortOrder == null
+                        ? List.copyOf(storedFiles)
+                        : storedFiles.stream().map(sortOrder::markFile).toList(),
+                statistics);
     }
 
     private void failWrite(Throwable error) {

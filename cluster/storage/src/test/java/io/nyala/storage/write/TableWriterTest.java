@@ -105,7 +105,7 @@ class TableWriterTest {
     }
 
     private TableWriter.Result writeRows(int rowCount, int partitionCount, FileIdRange fileIds) {
-        try (TableWriter writer = new TableWriter(store, LAYOUT, fileIds)) {
+        try (TableWriter writer = new TableWriter(store, LAYOUT, fileIds, null)) {
             for (int start = 0; start < rowCount; start += 5000) {
                 long[] rows = LongStream.range(start, Math.min(rowCount, start + 5000))
                         .toArray();

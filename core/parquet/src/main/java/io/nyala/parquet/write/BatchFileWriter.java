@@ -12,6 +12,7 @@ import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -66,6 +67,13 @@ public final class BatchFileWriter implements Closeable {
     /** Creates or replaces the file at path. There must be at least one column. */
     public BatchFileWriter(Path path, List<String> columnNames, List<DataType> types, PageCompression compression)
             throws IOException {
+        this(Files.newOutputStream(path), columnNames, types, compression);
+    }
+
+    /** Takes ownership of target. */
+    public BatchFileWriter(
+            OutputStream target, List<String> columnNames, List<DataType> types, PageCompression compression)
+            throws IOException {
         this.compression = compression;
         columns = IntStream.range(0, types.size())
                 .mapToObj(index -> FileSchemas.createColumn(columnNames.get(index), types.get(index)))
@@ -73,7 +81,7 @@ public final class BatchFileWriter implements Closeable {
         buffers = IntStream.range(0, types.size())
                 .mapToObj(index -> new ColumnBuffer(columns.get(index), types.get(index)))
                 .toList();
-        output = new CountingOutput(new CheckedOutputStream(Files.newOutputStream(path), checksum));
+        output = new CountingOutput(new CheckedOutputStream(target, checksum));
         output.write(MAGIC);
     }
 

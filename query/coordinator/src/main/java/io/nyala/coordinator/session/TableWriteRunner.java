@@ -6,6 +6,7 @@ import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.attempt.QueryResult;
 import io.nyala.coordinator.attempt.RunOptions;
 import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
@@ -13,14 +14,10 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.VirtualTable;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
-import io.nyala.vector.Vector;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Plans and runs the write of rows to one table, and adds the new files to the session's transaction. */
 public final class TableWriteRunner {
@@ -37,34 +34,15 @@ public final class TableWriteRunner {
 
     /** @param inputColumns one output of input for each column of the table, with exactly its type */
     public Plan planWrite(Scope scope, PlanNode input, List<Expression.Column> inputColumns) {
-        List<Column> columns = table.getColumns();
-        List<PlanNode.ScanColumn> writtenColumns = IntStream.range(0, columns.size())
-                .mapToObj(index -> new PlanNode.ScanColumn(
-                        inputColumns.get(index),
-                        columns.get(index).id(),
-                        table.getPartitionKey().indexOf(columns.get(index))))
-                .toList();
-        Expression.Column output = scope.columnAllocator().allocateColumn("files", DataType.BYTEA);
-        PlanNode write = new PlanNode.TableWrite(
-                addNotNullChecks(input, inputColumns),
-                table.getId(),
-                writtenColumns,
-                columns.stream().map(Column::name).toList(),
-                output);
-        return context.createPlan(scope, write, List.of(output));
+        PlanNode write = TableWrites.createWrite(
+                table, addNotNullChecks(input, inputColumns), inputColumns, scope.columnAllocator());
+        return context.createPlan(scope, write, write.getOutputColumns());
     }
 
     /** Plans the write of batches that the coordinator supplies, with all of the table's columns in order. */
     public Plan planWrite(Scope scope, Iterable<Batch> batches, double estimatedRowCount) {
-        List<Expression.Column> outputs = table.getColumns().stream()
-                .map(column -> scope.columnAllocator().allocateColumn(column.name(), column.type()))
-                .toList();
-        PlanNode scan = new PlanNode.VirtualScan(
-                new ClientRows(table.getColumns(), batches, estimatedRowCount),
-                outputs,
-                IntStream.range(0, outputs.size()).boxed().toList(),
-                Expression.Literal.TRUE);
-        return planWrite(scope, scan, outputs);
+        PlanNode scan = TableWrites.createScan(table, batches, estimatedRowCount, scope.columnAllocator());
+        return planWrite(scope, scan, scan.getOutputColumns());
     }
 
     /** Writes batches, which have all of the table's columns in order. A failed attempt is retried. */
@@ -114,52 +92,5 @@ public final class TableWriteRunner {
                 ? input
                 : new PlanNode.Filter(
                         input, new Expression.Case(conditions, failures, Expression.Literal.TRUE, DataType.BOOLEAN));
-    }
-
-    private record ClientRows(List<Column> columns, Iterable<Batch> batches, double estimatedRowCount)
-            implements VirtualTable {
-        @Override
-        public String getName() {
-            return "client rows";
-        }
-
-        @Override
-        public List<String> getColumnNames() {
-            return columns.stream().map(Column::name).toList();
-        }
-
-        @Override
-        public List<DataType> getColumnTypes() {
-            return columns.stream().map(Column::type).toList();
-        }
-
-        @Override
-        public double estimateRowCount() {
-            return estimatedRowCount;
-        }
-
-        @Override
-        public boolean mayBlock() {
-            return !(batches instanceof List);
-        }
-
-        @Override
-        public Iterator<Batch> readBatches(PlanNode.VirtualScan scan) {
-            Iterator<Batch> source = batches.iterator();
-            return new Iterator<>() {
-                @Override
-                public boolean hasNext() {
-                    return source.hasNext();
-                }
-
-                @Override
-                public Batch next() {
-                    Batch batch = source.next();
-                    return new Batch(
-                            scan.columnIndexes().stream().map(batch::getColumn).toArray(Vector[]::new),
-                            batch.rowCount());
-                }
-            };
-        }
     }
 }

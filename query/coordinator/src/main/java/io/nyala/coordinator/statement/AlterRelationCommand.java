@@ -82,6 +82,8 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
                 context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
             case AlterAction.DropPartition drop ->
                 PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
+            case AlterAction.SortBy sort ->
+                Definitions.setSortOrder(context, CatalogView.toTable(relation), sort.columnNames());
             case AlterAction.ImportFiles files ->
                 new FileImport(context, files).importFiles(CatalogView.toTable(relation));
         }

@@ -18,6 +18,7 @@ public final class Commands {
             case Statement.CopyTo copy -> new CopyToCommand(copy);
             case Statement.CreateTable create -> new CreateTableCommand(create);
             case Statement.CreateTableAs create -> new CreateTableAsCommand(create);
+            case Statement.CreateTableFromFiles create -> new CreateTableFromFilesCommand(create);
             case Statement.CreateView create -> new CreateViewCommand(create);
             case Statement.CreateSchema create -> new CreateSchemaCommand(create);
             case Statement.CreateIndex create -> new CreateIndexCommand(create);

@@ -30,7 +30,8 @@ record CreateTableAsCommand(Statement.CreateTableAs create) implements Command {
                 create.query(), sourceScope.analyzer().analyzeQuery(create.query()), sourceScope.columnAllocator());
         List<Column> columns = Definitions.deriveColumns(source, create.columnNames());
         columns.forEach(column -> Definitions.checkStorable(column.name(), column.type()));
-        TableMetadata table = Definitions.createTable(context, create.name(), columns, create.partitionColumns());
+        TableMetadata table = Definitions.createTable(
+                context, create.name(), columns, create.partitionColumns(), create.sortColumns());
         if (!create.hasData()) {
             return CommandResult.ofTag("CREATE TABLE AS");
         }

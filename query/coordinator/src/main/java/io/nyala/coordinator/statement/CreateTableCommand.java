@@ -18,7 +18,7 @@ record CreateTableCommand(Statement.CreateTable create) implements Command {
                     .mapToObj(index ->
                             Definitions.createColumn(index + 1, create.columns().get(index)))
                     .toList();
-            Definitions.createTable(context, create.name(), columns, create.partitionColumns());
+            Definitions.createTable(context, create.name(), columns, create.partitionColumns(), create.sortColumns());
         }
         return CommandResult.ofTag("CREATE TABLE");
     }

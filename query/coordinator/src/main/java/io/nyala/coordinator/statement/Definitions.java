@@ -13,6 +13,7 @@ import io.nyala.metadata.Relation;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
+import io.nyala.storage.write.SortOrder;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
@@ -98,7 +99,11 @@ final class Definitions {
 
     /** Adds a table to the transaction and returns it. */
     static TableMetadata createTable(
-            StatementContext context, QualifiedName name, List<Column> columns, List<String> partitionColumnNames) {
+            StatementContext context,
+            QualifiedName name,
+            List<Column> columns,
+            List<String> partitionColumnNames,
+            List<String> sortColumnNames) {
         CatalogView catalog = context.getScope().catalog();
         List<Integer> partitionColumnIds = partitionColumnNames.stream()
                 .map(columnName -> columns.stream()
@@ -117,7 +122,32 @@ final class Definitions {
                 catalog.getRole().id(),
                 columns,
                 partitionColumnIds));
+        if (!sortColumnNames.isEmpty()) {
+            setSortOrder(
+                    context, context.getScope().getSnapshot().findTable(tableId).orElseThrow(), sortColumnNames);
+        }
         return context.getScope().getSnapshot().findTable(tableId).orElseThrow();
+    }
+
+    static void setSortOrder(StatementContext context, TableMetadata table, List<String> columnNames) {
+        List<Integer> columnIds = new ArrayList<>();
+        for (String name : columnNames) {
+            Column column = getColumn(table, name);
+            DataType type = column.type();
+            if (columnIds.contains(column.id())) {
+                throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" appears twice in SORT BY");
+            } else if (table.getPartitionKey().contains(column)) {
+                throw new NyalaException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "column \"" + name
+                                + "\" is in the partition key, so it has one value in each file and cannot be in SORT BY");
+            } else if ((type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind() == TypeKind.JSON) {
+                throw new NyalaException(
+                        SqlState.UNDEFINED_FUNCTION, "could not identify an ordering operator for type " + type);
+            }
+            columnIds.add(column.id());
+        }
+        context.addChange(new SortOrder(columnIds).createChange(table.getId()));
     }
 
     static Column getColumn(Relation relation, String columnName) {

@@ -4,6 +4,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.copy.ExactText;
+import io.nyala.coordinator.inference.TableInference;
+import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.NewFile;
@@ -12,6 +14,8 @@ import io.nyala.parser.ast.AlterAction;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.ImportOptions;
 import io.nyala.storage.ImportResult;
+import io.nyala.storage.StorageErrors;
+import io.nyala.storage.TreeDescription;
 import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.vector.DataType;
 import java.util.List;
@@ -36,6 +40,21 @@ final class FileImport {
                 throw new NyalaException(SqlState.SYNTAX_ERROR, "option \"" + name + "\" not recognized");
             }
         }
+    }
+
+    TableInference inferTable() {
+        ImportOptions options = createOptions(null);
+        TreeDescription tree = context.awaitResult(getFileStore().describeTree(options));
+        TableInference inference = new TableInference(TextNotation.DEFAULT, options.coverage());
+        tree.schemasByPath().forEach((path, schema) -> {
+            try {
+                inference.addParquetSchema(schema);
+            } catch (NyalaException e) {
+                throw StorageErrors.addFileName(path, e);
+            }
+        });
+        tree.pathsInTree().forEach(inference::addDirectories);
+        return inference;
     }
 
     void importFiles(TableMetadata table) {

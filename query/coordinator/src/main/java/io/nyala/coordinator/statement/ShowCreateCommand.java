@@ -12,6 +12,7 @@ import io.nyala.metadata.Relation;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.ViewMetadata;
 import io.nyala.parser.ast.Statement;
+import io.nyala.storage.write.SortOrder;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -40,11 +41,14 @@ record ShowCreateCommand(Statement.ShowCreate show) implements Command {
                         + table.getColumns().stream()
                                 .map(ShowCreateCommand::formatColumn)
                                 .collect(Collectors.joining(",\n    ", " (\n    ", "\n)"))
-                        + (table.getPartitionKey().isEmpty()
-                                ? ""
-                                : " PARTITIONED BY " + formatNames(table.getPartitionKey()));
+                        + formatClause(" PARTITIONED BY ", table.getPartitionKey())
+                        + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns()));
         };
         return CommandResult.ofRows("SHOW", COLUMNS, List.of(List.of(statement)));
+    }
+
+    private static String formatClause(String keywords, List<Column> columns) {
+        return columns.isEmpty() ? "" : keywords + formatNames(columns);
     }
 
     private static String formatColumn(Column column) {

@@ -13,6 +13,7 @@ import io.nyala.execution.sort.TopNOperator;
 import io.nyala.execution.sort.TopNThreshold;
 import io.nyala.execution.window.WindowExecution;
 import io.nyala.execution.window.WindowLayout;
+import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.AggregateCall;
@@ -99,7 +100,12 @@ final class BlockingCompiler {
         FragmentEnvironment environment = compiler.environment;
         WriteContext writeContext =
                 Objects.requireNonNull(environment.assignment().writeContext(), "a TableWrite has no WriteContext");
-        RowStream input = compiler.compileAllColumns(node.input(), false);
+        List<SortKey> keys = TableWrites.getSortKeys(node);
+        List<Column> columns = node.input().getOutputColumns();
+        RowStream input = keys.isEmpty()
+                ? compiler.compileAllColumns(node.input(), false)
+                : compileSort(compiler, node, keys, Long.MAX_VALUE, Demand.of(columns, true))
+                        .selectColumns(columns);
         WriteSinkFactory sink = environment.tableAccess().createWrite(node, writeContext, context);
         return compiler.openStreamAfter(
                 Pipeline.schedulePipelines(input.pipelines(), sink, context),

@@ -9,6 +9,7 @@ import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableWrite;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.write.FileIdRange;
+import io.nyala.storage.write.SortOrder;
 import io.nyala.storage.write.TableWriter;
 import io.nyala.storage.write.WriteLayout;
 import io.nyala.vector.Batch;
@@ -37,7 +38,8 @@ public final class TableWriteSink implements WriteSinkFactory {
         writer = new TableWriter(
                 store,
                 createLayout(write),
-                new FileIdRange(writeContext.writeId(), writeContext.firstSequence(), writeContext.endSequence()));
+                new FileIdRange(writeContext.writeId(), writeContext.firstSequence(), writeContext.endSequence()),
+                TableWrites.getSortKeys(write).isEmpty() ? null : new SortOrder(write.sortColumnIds()));
         inputIndexes = write.columns().stream()
                 .map(ScanColumn::column)
                 .mapToInt(write.input().getOutputColumns()::indexOf)

@@ -180,6 +180,7 @@ public final class ColumnRenamer {
                         write.tableId(),
                         mapList(write.columns(), this::renameScanColumn),
                         write.columnNames(),
+                        write.sortColumnIds(),
                         renameColumn(write.output()));
         };
     }

@@ -17,6 +17,9 @@ public sealed interface AlterAction {
     /** SET NOT NULL or DROP NOT NULL. */
     record SetNotNull(String name, boolean isNotNull) implements AlterAction {}
 
+    /** @param columnNames empty to remove the order */
+    record SortBy(List<String> columnNames) implements AlterAction {}
+
     record Rename(String newName) implements AlterAction {}
 
     record SetSchema(String schemaName) implements AlterAction {}

@@ -42,7 +42,20 @@ public sealed interface Statement {
     record ColumnDefinition(String name, TypeName type, boolean isNotNull, int position) {}
 
     record CreateTable(
-            QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<String> partitionColumns)
+            QualifiedName name,
+            boolean ifNotExists,
+            List<ColumnDefinition> columns,
+            List<String> partitionColumns,
+            List<String> sortColumns)
+            implements Statement {}
+
+    /** CREATE TABLE ... FROM FILES. An empty partitionColumns stands for the columns of the directories. */
+    record CreateTableFromFiles(
+            QualifiedName name,
+            boolean ifNotExists,
+            List<String> partitionColumns,
+            List<String> sortColumns,
+            AlterAction.ImportFiles source)
             implements Statement {}
 
     /**
@@ -55,6 +68,7 @@ public sealed interface Statement {
             boolean ifNotExists,
             List<String> columnNames,
             List<String> partitionColumns,
+            List<String> sortColumns,
             Query query,
             boolean hasData)
             implements Statement {}

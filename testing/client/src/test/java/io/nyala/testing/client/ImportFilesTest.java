@@ -131,6 +131,30 @@ class ImportFilesTest extends ClientTestBase {
     }
 
     @Test
+    void createsATableFromTheFilesOfAllWorkers() throws Exception {
+        writeFile(getPath(1, "t/day=2026-01-01/depot=7/0.parquet"), "Id,note", ID_AND_NOTE, createRow(1L, "a"));
+        writeFile(
+                getPath(2, "t/day=2026-01-02/depot=8/0.parquet"),
+                "id,weight",
+                List.of(DataType.BIGINT, DataType.DOUBLE),
+                createRow(5_000_000_000L, 0.5));
+        String create = "CREATE TABLE IF NOT EXISTS inferred SORT BY (id) FROM FILES '" + schemaName + "/t'";
+
+        execute(create, create, "ALTER TABLE inferred IMPORT NEW FILES FROM '" + schemaName + "/t'");
+
+        assertThat(query("SHOW CREATE TABLE inferred").getFirst().replaceAll("\\s+", " "))
+                .endsWith(
+                        "( id bigint, note text, weight double precision, day date, depot bigint ) PARTITIONED BY (day, depot) SORT BY (id)");
+        assertThat(query("SELECT * FROM inferred ORDER BY id"))
+                .containsExactly("1|a|null|2026-01-01|7", "5000000000|null|0.5|2026-01-02|8");
+        Files.writeString(getPath(2, "t/day=2026-01-02/depot=8/README"), "This is no Parquet file.");
+        assertFails("CREATE TABLE broken FROM FILES '" + schemaName + "/t'", "XX001")
+                .hasMessageContaining("README");
+        assertFails("CREATE TABLE broken FROM FILES 'absent'", "58P01");
+        assertFails("TABLE broken", "42P01");
+    }
+
+    @Test
     void refusesFilesThatWouldBreakTheTable() throws Exception {
         String partition = "/day=2026-01-01/site=a/0.parquet";
         writeFile(getPath(0, "null" + partition), "id,note", ID_AND_NOTE, createRow(null, "a"));

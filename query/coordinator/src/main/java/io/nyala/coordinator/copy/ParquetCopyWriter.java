@@ -1,0 +1,135 @@
+package io.nyala.coordinator.copy;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.format.OutputBuffer;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.TextFormat;
+import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.parquet.write.PageCompression;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
+import io.nyala.vector.Vector;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Encodes the rows of COPY TO as one Parquet file, in CopyData messages that end anywhere. */
+public final class ParquetCopyWriter {
+    /** Parquet has no equivalent of these types, so their text form is written. */
+    private static final Set<TypeKind> TEXT_KINDS = EnumSet.of(
+            TypeKind.JSONB,
+            TypeKind.RECORD,
+            TypeKind.REGCLASS,
+            TypeKind.REGTYPE,
+            TypeKind.REGNAMESPACE,
+            TypeKind.REGPROC);
+
+    private static final long MAX_ROW_GROUP_BYTES = 32 << 20;
+    private static final int MESSAGE_BYTES = 64 << 10;
+
+    private final ClientChannel channel;
+    private final List<ResultColumn> columns;
+    private final EvaluationContext context;
+
+    public ParquetCopyWriter(ClientChannel channel, List<ResultColumn> columns, EvaluationContext context) {
+        this.channel = channel;
+        this.columns = columns;
+        this.context = context;
+    }
+
+    /** Whether options ask for Parquet. Throws if they do so with other options, or if columns cannot form a file. */
+    public static boolean acceptOptions(Map<String, String> options, List<ResultColumn> columns) {
+        if (!"parquet".equalsIgnoreCase(options.get("format"))) {
+            return false;
+        } else if (options.size() > 1 || columns.isEmpty()) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "COPY TO with format \"parquet\" needs a column, and takes no other option");
+        }
+        Set<String> names = new HashSet<>();
+        for (ResultColumn column : columns) {
+            if (!names.add(column.name())) {
+                throw new NyalaException(
+                                SqlState.DUPLICATE_COLUMN, "column \"" + column.name() + "\" specified more than once")
+                        .withHint("The columns of a Parquet file need distinct names; use AS.");
+            }
+        }
+        return true;
+    }
+
+    /** @param cancellationCheck runs before each batch */
+    public void writeFile(Iterable<Batch> batches, Runnable cancellationCheck) {
+        channel.beginCopyOutput(true, columns.size());
+        try {
+            BatchFileWriter writer = new BatchFileWriter(
+                    new BufferedOutputStream(new MessageStream(), MESSAGE_BYTES),
+                    columns.stream().map(ResultColumn::name).toList(),
+                    columns.stream().map(column -> getStoredType(column.type())).toList(),
+                    PageCompression.SNAPPY);
+            long bufferedBytes = 0;
+            for (Batch batch : batches) {
+                cancellationCheck.run();
+                Batch stored = convertBatch(batch);
+                writer.writeBatch(stored);
+                bufferedBytes += stored.getRetainedBytes();
+                if (bufferedBytes > MAX_ROW_GROUP_BYTES) {
+                    writer.flushRowGroup();
+                    bufferedBytes = 0;
+                }
+            }
+            writer.finishFile();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        channel.finishCopyOutput();
+    }
+
+    private Batch convertBatch(Batch batch) {
+        Vector[] vectors = new Vector[columns.size()];
+        Arrays.setAll(vectors, index -> {
+            DataType type = columns.get(index).type();
+            return getStoredType(type).equals(type)
+                    ? batch.getColumn(index)
+                    : TextFormat.formatVector(type, batch.getColumn(index), context);
+        });
+        return new Batch(vectors, batch.rowCount());
+    }
+
+    private static DataType getStoredType(DataType type) {
+        if (type.kind() == TypeKind.JSONB) {
+            return DataType.of(TypeKind.JSON);
+        }
+        return TEXT_KINDS.contains((type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind())
+                ? DataType.TEXT
+                : type;
+    }
+
+    private final class MessageStream extends OutputStream {
+        private final OutputBuffer message = new OutputBuffer();
+
+        @Override
+        public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            for (int start = 0; start < length; start += MESSAGE_BYTES) {
+                message.setLength(0);
+                message.writeBytes(bytes, offset + start, Math.min(MESSAGE_BYTES, length - start));
+                channel.sendCopyRow(message);
+            }
+        }
+    }
+}

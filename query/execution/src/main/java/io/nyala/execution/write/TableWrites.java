@@ -1,0 +1,115 @@
+package io.nyala.execution.write;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.SortKey;
+import io.nyala.plan.VirtualTable;
+import io.nyala.storage.write.SortOrder;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Vector;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Builds and interprets TableWrite nodes. */
+public final class TableWrites {
+    private TableWrites() {}
+
+    /** @param inputColumns one output of input for each column of table, with exactly its type */
+    public static PlanNode.TableWrite createWrite(
+            TableMetadata table, PlanNode input, List<Expression.Column> inputColumns, ColumnAllocator allocator) {
+        List<Column> columns = table.getColumns();
+        List<PlanNode.ScanColumn> writtenColumns = IntStream.range(0, columns.size())
+                .mapToObj(index -> new PlanNode.ScanColumn(
+                        inputColumns.get(index),
+                        columns.get(index).id(),
+                        table.getPartitionKey().indexOf(columns.get(index))))
+                .toList();
+        return new PlanNode.TableWrite(
+                input,
+                table.getId(),
+                writtenColumns,
+                columns.stream().map(Column::name).toList(),
+                SortOrder.of(table).columnIds(),
+                allocator.allocateColumn("files", DataType.BYTEA));
+    }
+
+    /** Returns a scan of batches, which have all columns of table in order. */
+    public static PlanNode createScan(
+            TableMetadata table, Iterable<Batch> batches, double estimatedRowCount, ColumnAllocator allocator) {
+        List<Expression.Column> outputs = table.getColumns().stream()
+                .map(column -> allocator.allocateColumn(column.name(), column.type()))
+                .toList();
+        return new PlanNode.VirtualScan(
+                new ClientRows(table.getColumns(), batches, estimatedRowCount),
+                outputs,
+                IntStream.range(0, outputs.size()).boxed().toList(),
+                Expression.Literal.TRUE);
+    }
+
+    /** Returns the partition key followed by the table's SORT BY, or an empty list if it has none. */
+    public static List<SortKey> getSortKeys(PlanNode.TableWrite write) {
+        List<PlanNode.ScanColumn> sortColumns = write.sortColumnIds().stream()
+                .flatMap(id -> write.columns().stream().filter(column -> column.tableColumnId() == id))
+                .toList();
+        return sortColumns.isEmpty()
+                ? List.of()
+                : Stream.concat(
+                                write.columns().stream().filter(column -> column.partitionKeyIndex() >= 0),
+                                sortColumns.stream())
+                        .map(column -> new SortKey(column.column(), false, false))
+                        .toList();
+    }
+
+    private record ClientRows(List<Column> columns, Iterable<Batch> batches, double estimatedRowCount)
+            implements VirtualTable {
+        @Override
+        public String getName() {
+            return "client rows";
+        }
+
+        @Override
+        public List<String> getColumnNames() {
+            return columns.stream().map(Column::name).toList();
+        }
+
+        @Override
+        public List<DataType> getColumnTypes() {
+            return columns.stream().map(Column::type).toList();
+        }
+
+        @Override
+        public double estimateRowCount() {
+            return estimatedRowCount;
+        }
+
+        @Override
+        public boolean mayBlock() {
+            return !(batches instanceof List);
+        }
+
+        @Override
+        public Iterator<Batch> readBatches(PlanNode.VirtualScan scan) {
+            Iterator<Batch> source = batches.iterator();
+            return new Iterator<>() {
+                @Override
+                public boolean hasNext() {
+                    return source.hasNext();
+                }
+
+                @Override
+                public Batch next() {
+                    Batch batch = source.next();
+                    return new Batch(
+                            scan.columnIndexes().stream().map(batch::getColumn).toArray(Vector[]::new),
+                            batch.rowCount());
+                }
+            };
+        }
+    }
+}

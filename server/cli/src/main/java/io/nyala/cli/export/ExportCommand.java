@@ -1,0 +1,164 @@
+package io.nyala.cli.export;
+
+import io.nyala.cli.ConnectionOptions;
+import io.nyala.common.DurableFiles;
+import io.nyala.common.FileTrees;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.text.SqlQuoting;
+import io.nyala.storage.external.PartitionPath;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** nyala export. One transaction reads all partitions, so the tree holds one version of the table. */
+@Command(
+        name = "export",
+        description = "Writes a table as a tree of Parquet files, with a column=value directory per partition.")
+public final class ExportCommand implements Callable<Integer> {
+    private static final String FILE_NAME = "data.parquet";
+
+    /** The columns of SHOW PARTITIONS after those of the key. */
+    private static final int TOTAL_COLUMN_COUNT = 3;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Mixin
+    private ConnectionOptions connectionOptions = new ConnectionOptions();
+
+    @Option(
+            names = "--table",
+            required = true,
+            paramLabel = "TABLE",
+            description = "The table, as NAME or SCHEMA.NAME.")
+    private String tableName = "";
+
+    @Parameters(paramLabel = "DIRECTORY", description = "The tree to create. It appears only when it is complete.")
+    private Path root = Path.of("");
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        if (Files.exists(root)) {
+            throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, root + " already exists");
+        }
+        Path parent = Files.createDirectories(
+                Objects.requireNonNull(root.toAbsolutePath().normalize().getParent()));
+        Path temporaryDirectory = Files.createTempDirectory(parent, ".export-");
+        try (Connection connection = connectionOptions.openConnection("nyala export")) {
+            Path tree = Files.createDirectory(temporaryDirectory.resolve("tree"));
+            String summary = writeTree(connection, tree);
+            try (Stream<Path> paths = Files.walk(tree)) {
+                for (Path path : paths.toList()) {
+                    DurableFiles.syncPath(path);
+                }
+            }
+            Files.move(tree, root);
+            DurableFiles.syncPath(parent);
+            Objects.requireNonNull(spec).commandLine().getOut().println(summary);
+            return 0;
+        } finally {
+            FileTrees.deleteTree(temporaryDirectory);
+        }
+    }
+
+    private String writeTree(Connection connection, Path tree) throws IOException, SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL TIME ZONE 'UTC'");
+            String sqlName = resolveTable(connection);
+            List<List<PartitionPath.Assignment>> partitions =
+                    listPartitions(statement.executeQuery("SHOW PARTITIONS " + sqlName));
+            List<String> columnNames = readColumnNames(statement.executeQuery("SELECT * FROM " + sqlName + " LIMIT 0"));
+            long rowCount = 0;
+            for (List<PartitionPath.Assignment> partition : partitions) {
+                Path directory = tree;
+                for (PartitionPath.Assignment assignment : partition) {
+                    directory = directory.resolve(PartitionPath.formatAssignment(assignment));
+                }
+                try (OutputStream output = Files.newOutputStream(
+                        Files.createDirectories(directory).resolve(FILE_NAME), StandardOpenOption.CREATE_NEW)) {
+                    rowCount += connection
+                            .unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyOut(formatCopy(sqlName, columnNames, partition), output);
+                }
+            }
+            return "Exported %d rows of %s to %d %s in %s"
+                    .formatted(rowCount, sqlName, partitions.size(), partitions.size() == 1 ? "file" : "files", root);
+        }
+    }
+
+    private String resolveTable(Connection connection) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement("SELECT CAST(CAST(? AS regclass) AS text)")) {
+            statement.setString(1, tableName);
+            ResultSet result = statement.executeQuery();
+            result.next();
+            return result.getString(1);
+        }
+    }
+
+    /** An empty table gets one partition without key values, so that a file keeps its columns. */
+    private static List<List<PartitionPath.Assignment>> listPartitions(ResultSet result) throws SQLException {
+        List<String> names = readColumnNames(result);
+        List<List<PartitionPath.Assignment>> partitions = new ArrayList<>();
+        while (result.next()) {
+            List<PartitionPath.Assignment> partition = new ArrayList<>();
+            for (int index = 0; index < names.size() - TOTAL_COLUMN_COUNT; index++) {
+                String text = result.getString(index + 1);
+                // Other readers do not know PostgreSQL's t and f.
+                boolean isBoolean = text != null
+                        && result.getMetaData().getColumnTypeName(index + 1).equals("bool");
+                partition.add(new PartitionPath.Assignment(
+                        names.get(index), isBoolean ? Boolean.toString(result.getBoolean(index + 1)) : text));
+            }
+            partitions.add(partition);
+        }
+        return partitions.isEmpty() ? List.of(List.of()) : partitions;
+    }
+
+    private static List<String> readColumnNames(ResultSet result) throws SQLException {
+        List<String> names = new ArrayList<>();
+        for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
+            names.add(result.getMetaData().getColumnLabel(number));
+        }
+        return names;
+    }
+
+    /** A file omits the key columns, unless the table has no others. */
+    private static String formatCopy(
+            String sqlName, List<String> columnNames, List<PartitionPath.Assignment> partition) {
+        List<String> storedNames = new ArrayList<>(columnNames);
+        StringJoiner condition = new StringJoiner(" AND ").setEmptyValue("true");
+        for (PartitionPath.Assignment assignment : partition) {
+            storedNames.remove(assignment.name());
+            String text = assignment.text();
+            condition.add(SqlQuoting.quoteIdentifier(assignment.name())
+                    + (text == null ? " IS NULL" : " = " + SqlQuoting.quoteLiteral(text)));
+        }
+        String columns = (storedNames.isEmpty() ? columnNames : storedNames)
+                .stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(", "));
+        return "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT parquet)".formatted(columns, sqlName, condition);
+    }
+}

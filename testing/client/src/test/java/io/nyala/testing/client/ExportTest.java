@@ -1,0 +1,72 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.cli.NyalaCommand;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+class ExportTest extends ClientTestBase {
+    @TempDir
+    Path directory;
+
+    @Test
+    void copyWritesAQueryAsOneParquetFile() throws Exception {
+        String source =
+                "SELECT i AS id, md5(i::text) AS note, nullif(i, 7) / 3.0 AS share, ARRAY[i, NULL] AS pair, to_jsonb(i) AS document,"
+                        + " interval '1 day' * i AS age FROM generate_series(1, 150000) AS i";
+        Path file = directory.resolve("rows.parquet");
+        try (OutputStream output = Files.newOutputStream(file)) {
+            assertThat(connection
+                            .unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyOut("COPY (" + source + ") TO STDOUT (FORMAT parquet)", output))
+                    .isEqualTo(150_000);
+        }
+
+        assertThat(runCommand("load", "copy", file, "--create")).isZero();
+
+        assertThat(query("SELECT count(*) FROM (SELECT c::text FROM copy c INTERSECT SELECT s::text FROM (" + source
+                        + ") s) AS common"))
+                .containsExactly("150000");
+        assertFails("COPY (SELECT 1 AS a, 2 AS a) TO STDOUT (FORMAT parquet)", "42701");
+        assertFails("COPY copy TO STDOUT (FORMAT parquet, HEADER)", "0A000");
+    }
+
+    @Test
+    void exportedTreeLoadsBackWithEveryPartitionValue() throws Exception {
+        for (String name : List.of("t", "copy")) {
+            execute("CREATE TABLE " + name
+                    + " (\".Site=\" text, id int, at timestamptz, ok boolean) PARTITIONED BY (\".Site=\", at, ok)");
+        }
+        assertThat(runCommand("export", "t", directory.resolve("empty"))).isZero();
+        assertThat(runCommand("load", "copy", directory.resolve("empty"))).isZero();
+        execute(
+                "INSERT INTO t SELECT site, id, timestamptz '2026-01-01 10:00:00.5+02' + interval '1 day' * nullif(id % 3, 0), id % 2 = 0"
+                        + " FROM unnest(ARRAY['a/b c+%41', '', NULL, 'NULL', '__HIVE_DEFAULT_PARTITION__', '..', 'it''s \\ é']) AS site, generate_series(1, 3) AS id");
+        Path tree = directory.resolve("tree");
+
+        assertThat(runCommand("export", "t", tree)).isZero();
+
+        assertThat(runCommand("load", "copy", tree)).isZero();
+        assertThat(query("SELECT c::text FROM copy c ORDER BY 1"))
+                .hasSize(21)
+                .isEqualTo(query("SELECT t::text FROM t ORDER BY 1"));
+        assertThat(runCommand("export", "t", tree)).isOne();
+        assertThat(runCommand("export", "absent", directory.resolve("absent"))).isOne();
+        assertThat(directory.toFile().list()).containsExactlyInAnyOrder("empty", "tree");
+    }
+
+    private int runCommand(String command, String tableName, Path path, String... options) {
+        List<String> arguments = new ArrayList<>(List.of(
+                command, "--url", cluster.getSqlUrl(0), "--table", schemaName + "." + tableName, path.toString()));
+        arguments.addAll(List.of(options));
+        return NyalaCommand.createCommandLine().execute(arguments.toArray(String[]::new));
+    }
+}

@@ -1,0 +1,101 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.parquet.ChannelInput;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.read.BatchFileReader;
+import io.nyala.parquet.read.ColumnReader;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads the files on disk, since no query shows the order of their rows. */
+@Timeout(240)
+class SortedTableTest {
+    private static final String SUMS =
+            "SELECT count(*), count(customer), sum(customer * id % 1000), sum(length(note)), sum(day) FROM ";
+
+    @Test
+    void writesAndCompactionKeepEveryFileSorted(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster =
+                StorageCluster.start(root, 2, Map.of("compaction-delay", "1s", "spill-threshold", "4m"))) {
+            cluster.query(
+                    "CREATE VIEW source AS SELECT i::bigint AS id, nullif(i::bigint * 7919 % 100003, 5) AS customer, i % 7 || '' AS note,"
+                            + " CASE WHEN i % 100 = 0 THEN i % 3 ELSE 9 END AS day FROM generate_series(1, 1200000) AS i");
+            List<String> expectedSums = cluster.query(SUMS + "source");
+            cluster.query(
+                    "SET instances_per_node = 4; CREATE TABLE t PARTITIONED BY (day) SORT BY (customer, id) AS SELECT * FROM source");
+            assertThat(cluster.query(SUMS + "t")).isEqualTo(expectedSums);
+            assertThat(readFiles(cluster, "customer")).hasSizeBetween(5, 10).allMatch(SortedTableTest::isSorted);
+
+            cluster.query("ALTER TABLE t SORT BY (id)");
+            waitUntil(
+                    "compaction has sorted the files by id",
+                    () -> readFiles(cluster, "id").stream().allMatch(SortedTableTest::isSorted));
+            assertThat(cluster.query(SUMS + "t")).isEqualTo(expectedSums);
+
+            cluster.query("TRUNCATE t; ALTER TABLE t SORT BY (note, customer); ALTER TABLE t DROP COLUMN note");
+            assertThat(cluster.query("SHOW CREATE TABLE t").getFirst()).endsWith("SORT BY (customer)");
+            cluster.query("BEGIN;"
+                    + "INSERT INTO t SELECT i, nullif(3 - i, 2), NULL FROM generate_series(1, 3) AS i;".repeat(4)
+                    + "COMMIT");
+            waitUntil(
+                    "the small files are merged",
+                    () -> cluster.query("SELECT count(*) FROM system.files").equals(List.of("1")));
+            assertThat(readFiles(cluster, "customer")).hasSize(1).allMatch(SortedTableTest::isSorted);
+            assertThat(cluster.query("SELECT count(*), count(day), sum(customer) FROM t"))
+                    .containsExactly("12|0|4");
+
+            for (Map.Entry<String, String> refusal : Map.of(
+                            "day", "42P16", "id, id", "42701", "absent", "42703", "id DESC", "0A000")
+                    .entrySet()) {
+                assertThatThrownBy(() -> cluster.query("ALTER TABLE t SORT BY (" + refusal.getKey() + ")"))
+                        .hasFieldOrPropertyWithValue("SQLState", refusal.getValue());
+            }
+            cluster.query("ALTER TABLE t SORT BY ()");
+            assertThat(cluster.query("SHOW CREATE TABLE t").getFirst()).doesNotContain("SORT BY");
+        }
+    }
+
+    /** Returns the values of a bigint column in each file, with Long.MAX_VALUE for NULL. */
+    private static List<LongList> readFiles(StorageCluster cluster, String columnName) throws Exception {
+        List<LongList> files = new ArrayList<>();
+        for (Path path : cluster.listAssignedFiles(cluster.getName(0))) {
+            try (ChannelInput input = new ChannelInput(path)) {
+                ParquetFooter footer = FooterParser.readFooter(input);
+                ColumnReader column = new ColumnReader(
+                        (FileColumn.Supported) footer.schema().findColumn(columnName), DataType.BIGINT);
+                BatchFileReader reader = new BatchFileReader(input, footer.rowGroups(), List.of(column));
+                LongList values = new LongArrayList();
+                for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+                    for (int row = 0; row < batch.rowCount(); row++) {
+                        values.add(
+                                batch.getColumn(0).getValue(DataType.BIGINT, row) instanceof Long value
+                                        ? value.longValue()
+                                        : Long.MAX_VALUE);
+                    }
+                }
+                files.add(values);
+            }
+        }
+        return files;
+    }
+
+    private static boolean isSorted(LongList values) {
+        return IntStream.range(1, values.size()).allMatch(index -> values.getLong(index - 1) <= values.getLong(index));
+    }
+}
