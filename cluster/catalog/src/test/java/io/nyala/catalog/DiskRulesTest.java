@@ -78,6 +78,29 @@ class DiskRulesTest {
         }
     }
 
+    /** The late replica jumps to a later term than the waiting leader's, and must depose it to be heard. */
+    @Test
+    void thirdReplicaJoinsALeaderThatDoesNotServeYet() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3).startAll(5)) {
+            int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            addPartitions(cluster, tableId, 0, WRITE_COUNT);
+            cluster.stopAll();
+            for (int index = 0; index < 3; index++) {
+                cluster.startCatalog(index);
+            }
+            TestCluster.waitUntil(() -> IntStream.range(0, 3)
+                    .anyMatch(index -> cluster.getCatalog(index).isLeader()));
+            int followerIndex = cluster.getCatalog(0).isLeader() ? 1 : 0;
+            cluster.stopCatalog(followerIndex);
+            cluster.startCatalog(followerIndex);
+            TestCluster.waitUntil(() -> cluster.getCatalog(followerIndex).getVersion() > WRITE_COUNT);
+            for (int index = 0; index < 3; index++) {
+                cluster.startWorker(index);
+            }
+            assertCatalogHasFiles(cluster, tableId, WRITE_COUNT);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {8, 16_384})
     void wipedFollowerCatchesUpUnderSameLeaderAndThenVotes(int snapshotEntryCount) throws IOException {

@@ -214,12 +214,14 @@ final class RaftReplica implements Closeable {
         } else if (messageType == RaftMessages.APPEND_ENTRIES) {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
             checkMayFollow(request.getLeaderTerm());
-            checkNotDiverged(request);
+            if (isCurrent(request.getLeaderTerm())) {
+                checkNotDiverged(request);
+            }
             return server.appendEntries(request);
         }
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
         checkMayFollow(request.getLeaderTerm());
-        if (request.getSnapshotChunk().getRequestIndex() == 0) {
+        if (request.getSnapshotChunk().getRequestIndex() == 0 && isCurrent(request.getLeaderTerm())) {
             checkNotReplaced(request.getSnapshotChunk().getTermIndex().getTerm());
             // Each installation gets a new directory, and Ratis never deletes those of interrupted ones.
             FileUtils.deleteFully(stateMachine.getInstallationDirectory());
@@ -232,8 +234,13 @@ final class RaftReplica implements Closeable {
         server.close();
     }
 
+    /** Ratis refuses the requests of an earlier leader, whose log therefore proves nothing. */
+    private boolean isCurrent(long leaderTerm) {
+        return leaderTerm >= division.getInfo().getCurrentTerm();
+    }
+
     private void checkMayFollow(long leaderTerm) throws IOException {
-        if (!barrier.mayFollow(leaderTerm)) {
+        if (!barrier.mayHandleAppend(leaderTerm, division.getInfo().getCurrentTerm())) {
             throw new IOException(
                     "this replica has restarted and may not follow the leader of term " + leaderTerm + " yet");
         }

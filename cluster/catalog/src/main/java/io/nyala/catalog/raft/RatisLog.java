@@ -82,7 +82,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     public void start(CatalogService service) throws IOException {
-        startReplica(service, false);
+        startReplica(service);
         transport.registerHandler(
                 RaftMessages.READ_STATUS,
                 message -> message.respondWhenComplete(
@@ -207,7 +207,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         }
     }
 
-    private void startReplica(CatalogService service, boolean logSetAside) throws IOException {
+    private void startReplica(CatalogService service) throws IOException {
         Path incompleteFile = config.dataDirectory().resolve(INCOMPLETE_FILE_NAME);
         if (!Files.exists(directory)) {
             DurableFiles.replaceFile(incompleteFile, new byte[0]);
@@ -218,8 +218,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     .map(path -> "a log that the leader contradicted is kept in " + path.getFileName())
                     .toList();
         }
-        RecoveryState localState =
-                logSetAside ? RecoveryState.SILENT : RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
+        RecoveryState localState = RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
         CatalogStateMachine stateMachine =
                 new CatalogStateMachine(store, config.snapshotEntryCount(), executor, service::checkLeadership);
         replica = new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine, localState);
@@ -260,12 +259,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     private void restartReplica(CatalogService service) throws IOException {
         stopReplica();
-        boolean logSetAside = diverged;
-        if (logSetAside) {
+        if (diverged) {
             Files.move(directory, config.dataDirectory().resolve(SET_ASIDE_PREFIX + "-" + System.currentTimeMillis()));
             diverged = false;
         }
-        startReplica(service, logSetAside);
+        startReplica(service);
     }
 
     private Map<String, ReplicaStatus> readPeerStatuses() {

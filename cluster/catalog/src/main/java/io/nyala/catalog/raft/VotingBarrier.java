@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * restarted one cannot tell whether it does. So it takes no part until it has seen the other replicas' terms and logs,
  * and from then on acts as if it had the highest of them: it follows no earlier term, votes in no term in which it may
  * have voted, and helps elect only a log at least as advanced. It goes on without a replica only if the RecoveryRule
- * allows that, and then jumps to an unused term. No I/O; thread-safe.
+ * allows that. Unless a majority vouches for the term, it jumps to an unused one. No I/O; thread-safe.
  */
 public final class VotingBarrier {
     /** Elections raise the term by 1, and a jump raises it to a time in milliseconds, at least a second later. */
@@ -33,7 +33,7 @@ public final class VotingBarrier {
     private @Nullable TermIndex catchUpTarget;
     private Map<String, ReplicaStatus> peerStatuses = Map.of();
 
-    /** @param localState SILENT if this replica has just set a contradicted log aside, and else EMPTY or RESTARTED */
+    /** @param localState EMPTY or RESTARTED */
     public VotingBarrier(List<String> replicaNames, String localName, RecoveryState localState) {
         this.replicaNames = replicaNames;
         this.localName = localName;
@@ -110,8 +110,7 @@ public final class VotingBarrier {
                 .setLastEntryIndex(ownLastEntry.getIndex())
                 .setServing(serving)
                 .setCaughtUp(localState == RecoveryState.CONTINUOUS)
-                .setEmptyDisk(localState == RecoveryState.EMPTY)
-                .setLogSetAside(localState == RecoveryState.SILENT);
+                .setEmptyDisk(localState == RecoveryState.EMPTY);
     }
 
     /** Returns the term to which the replica must raise its own. */
@@ -123,8 +122,13 @@ public final class VotingBarrier {
         return localState == RecoveryState.CONTINUOUS;
     }
 
-    public synchronized boolean mayFollow(long leaderTerm) {
+    synchronized boolean mayFollow(long leaderTerm) {
         return open && leaderTerm >= term;
+    }
+
+    /** Whether Raft may see a leader's request. Once currentTerm is raised, Raft's refusal deposes an earlier leader. */
+    public synchronized boolean mayHandleAppend(long leaderTerm, long currentTerm) {
+        return mayFollow(Math.max(leaderTerm, currentTerm));
     }
 
     /** Applies to the replica's own candidacy too. A pre-vote is not binding and does not carry the election's term. */
@@ -142,7 +146,11 @@ public final class VotingBarrier {
         if (!open || (comparedWithAll && !termComparedWithAll)) {
             statuses.values().forEach(status -> term = Math.max(term, status.getTerm()));
         }
-        if (!comparedWithAll && (!open || highestEntry.compareTo(lastEntry) < 0)) {
+        // A majority that has restarted may have forgotten a whole term, and with it that its leader was deposed.
+        long caughtUpCount =
+                statuses.values().stream().filter(ReplicaStatus::getCaughtUp).count();
+        boolean mayHaveForgottenTerm = !open && caughtUpCount <= replicaNames.size() / 2;
+        if (mayHaveForgottenTerm || (!comparedWithAll && highestEntry.compareTo(lastEntry) < 0)) {
             term = Math.max(term + MIN_TERM_JUMP, unusedTerm);
         }
         lastEntry = highestEntry;
@@ -166,12 +174,9 @@ public final class VotingBarrier {
         Map<String, RecoveryState> states = new LinkedHashMap<>();
         for (String name : replicaNames) {
             ReplicaStatus status = statuses.get(name);
-            boolean isSilent = status == null
-                    || status.getLogSetAside()
-                    || (leaderTerm != 0 && status.getLastEntryTerm() != leaderTerm);
             states.put(
                     name,
-                    status == null || isSilent
+                    status == null || (leaderTerm != 0 && status.getLastEntryTerm() != leaderTerm)
                             ? RecoveryState.SILENT
                             : RecoveryState.fromAnswer(status.getCaughtUp(), status.getEmptyDisk()));
         }

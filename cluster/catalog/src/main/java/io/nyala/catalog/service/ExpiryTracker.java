@@ -29,8 +29,8 @@ final class ExpiryTracker {
         this.clock = clock;
     }
 
-    /** Returns the highest version whose retired files may be deleted now, or empty if there is none. */
-    OptionalLong findPurgeVersion(MetadataState state) {
+    /** Returns the highest version up to maxVersion whose retired files may be deleted now, or empty if there is none. */
+    OptionalLong findPurgeVersion(MetadataState state, long maxVersion) {
         NavigableMap<Long, ?> retirements = state.getRetirements();
         if (retirements.isEmpty()) {
             return OptionalLong.empty();
@@ -43,6 +43,7 @@ final class ExpiryTracker {
                 .takeWhile(sample -> clock.getNanos() - sample.nanos()
                         >= config.deletionGracePeriod().toNanos())
                 .mapToLong(Sample::version)
+                .filter(version -> version <= maxVersion)
                 .max();
     }
 

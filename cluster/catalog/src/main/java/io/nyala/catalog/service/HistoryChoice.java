@@ -47,8 +47,7 @@ record HistoryChoice(
 
     /** Whether the evidence for chosen rests on empty disks or abandoned nodes, whose commits may be gone. */
     boolean mayLackCommits(MetadataState chosen) {
-        boolean isNewCluster = chosen.getVersion() == 1;
-        return !isNewCluster
+        return chosen.getVersion() > 1
                 && (!abandonedNames.isEmpty()
                         || !findAwaitedNodes(chosen, RecoveryState.SILENT).isEmpty());
     }
@@ -78,8 +77,21 @@ record HistoryChoice(
         return knownStates.stream()
                 .filter(state -> state.getVersion() > 0 && keepsCommits(state, knownStates.getFirst()))
                 .filter(state -> clusterId == ClusterIdentity.UNKNOWN
-                        || clusterId == state.getLineage().getClusterId())
+                        || clusterId == state.getLineage().getClusterId()
+                        || !rules.contains(FenceRule.LEADER_KEEPS_FORKED_HISTORY))
+                .filter(state -> !state.getWitnessNames().isEmpty() || isNewCluster(state))
                 .sorted(Comparator.comparing(MetadataState::getPosition, Histories.ORDER.reversed()));
+    }
+
+    /**
+     * A state without witnesses satisfies the RecoveryRule without any worker. It may be served only as the leader's own
+     * seed, and not if a worker shows that the cluster has got further.
+     */
+    private boolean isNewCluster(MetadataState state) {
+        return state == knownStates.getFirst()
+                && knownStates.stream()
+                        .noneMatch(other ->
+                                Histories.containsCommits(other, state) && !Histories.containsState(state, other));
     }
 
     private boolean keepsCommits(MetadataState state, MetadataState other) {

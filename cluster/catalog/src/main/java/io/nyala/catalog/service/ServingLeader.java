@@ -117,7 +117,7 @@ final class ServingLeader {
         if (workers.getTicksSinceReset() % EXPIRY_TICK_COUNT == 0 && runningExpiry.isDone()) {
             MetadataState state = runtime.store().getState();
             raiseFeatureLevel(state);
-            OptionalLong purgeVersion = expiryTracker.findPurgeVersion(state);
+            OptionalLong purgeVersion = expiryTracker.findPurgeVersion(state, getPurgeLimit(state));
             List<Long> writeIds = expiryTracker.findAbandonedWrites(state, workers);
             if (purgeVersion.isPresent()) {
                 runningExpiry =
@@ -188,6 +188,13 @@ final class ServingLeader {
                 runningExpiry = runtime.log().appendOperations(List.of(new Operation.RaiseFeatureLevel(level)));
             }
         }
+    }
+
+    /** A recovery may undo a removal that the witnesses lack, so the files of such a removal must stay. */
+    private long getPurgeLimit(MetadataState state) {
+        return runtime.rules().contains(FenceRule.PURGE_WAITS_FOR_WITNESSES)
+                ? syncTracker.getVisibleVersion()
+                : state.getVersion();
     }
 
     private void updateWitnesses() {

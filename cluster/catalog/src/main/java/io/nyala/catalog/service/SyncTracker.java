@@ -68,9 +68,13 @@ final class SyncTracker {
 
     /** Call after every report, tick and version. */
     void releaseWaiters() {
-        if (waitersByVersion.isEmpty()) {
-            return;
+        while (!waitersByVersion.isEmpty() && waitersByVersion.firstKey() <= getVisibleVersion()) {
+            waitersByVersion.pollFirstEntry().getValue().complete(null);
         }
+    }
+
+    /** Returns the highest version that enough witnesses have, and that a recovery therefore keeps. */
+    long getVisibleVersion() {
         MetadataState state = store.getState();
         WitnessSet witnesses = state.getWitnesses();
         long versionBeforeChange =
@@ -83,9 +87,7 @@ final class SyncTracker {
             // A witness that has applied its appointment reveals it; one that has not may follow another history.
             visibleVersion = Math.max(visibleVersion, version >= witnesses.sinceVersion() ? version : 0);
         }
-        while (!waitersByVersion.isEmpty() && waitersByVersion.firstKey() <= visibleVersion) {
-            waitersByVersion.pollFirstEntry().getValue().complete(null);
-        }
+        return visibleVersion;
     }
 
     void failWaiters(NyalaException error) {

@@ -42,6 +42,17 @@ class VotingBarrierTest {
     }
 
     @Test
+    void restartedMajorityDeposesTheRemainingLeader() {
+        ReplicaStatus restarted =
+                createStatus(2, OLD_ENTRY).toBuilder().setCaughtUp(false).build();
+        ReplicaStatus leader =
+                createStatus(2, OLD_ENTRY).toBuilder().setServing(true).build();
+        barrier.recordStatuses(OLD_ENTRY, Map.of("b", restarted, "c", leader), false, _ -> false, UNUSED_TERM);
+        assertThat(barrier.mayFollow(leader.getTerm())).isFalse();
+        assertThat(barrier.isCaughtUp()).isFalse();
+    }
+
+    @Test
     void majorityWithEvidenceMovesToUnusedTerm() {
         barrier.recordStatuses(
                 OLD_ENTRY, ONE_PEER, false, states -> states.get("c") == RecoveryState.SILENT, UNUSED_TERM);
@@ -82,11 +93,12 @@ class VotingBarrierTest {
         barrier.recordStatuses(NEW_ENTRY, BOTH_PEERS, false, _ -> false, UNUSED_TERM);
         assertThat(barrier.getReplicaStates(NEW_ENTRY.getTerm()))
                 .containsEntry("b", RecoveryState.SILENT)
-                .containsEntry("c", RecoveryState.RESTARTED);
+                .containsEntry("c", RecoveryState.CONTINUOUS);
     }
 
     private static ReplicaStatus createStatus(long term, TermIndex lastEntry) {
         return ReplicaStatus.newBuilder()
+                .setCaughtUp(true)
                 .setTerm(term)
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())

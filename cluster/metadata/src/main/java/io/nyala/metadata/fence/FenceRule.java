@@ -25,6 +25,8 @@ public enum FenceRule {
     WORKER_KEEPS_FORKED_HISTORY,
     /** A catalog leader never replaces its metadata by a history that lacks one of its commits. */
     LEADER_KEEPS_FORKED_HISTORY,
+    /** The files that a commit removes are deleted only after a majority of the witnesses has that commit. */
+    PURGE_WAITS_FOR_WITNESSES,
     /** A removed witness is not counted as having applied a commit. */
     REMOVED_WITNESS_APPLIES_NOTHING,
     /** A leader discards the reports that precede a witness's restart, or its answer to a recovering node. */

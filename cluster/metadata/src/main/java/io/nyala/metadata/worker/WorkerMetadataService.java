@@ -165,9 +165,13 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     @Override
     public long beginWrite(Duration timeout) {
-        return Futures.awaitResult(sendOperations(
-                        List.of(new Operation.BeginWrite(transport.getLocalIdentity())), List.of(), timeout))
-                .getFirstWriteId();
+        return Futures.awaitResult(submitWriteStart(timeout));
+    }
+
+    /** The non-blocking form of beginWrite. */
+    public CompletableFuture<Long> submitWriteStart(Duration timeout) {
+        return sendOperations(List.of(new Operation.BeginWrite(transport.getLocalIdentity())), List.of(), timeout)
+                .thenApply(CommitResponse::getFirstWriteId);
     }
 
     /** Also waits briefly for the local replica, so that getSnapshot normally shows the commit. */
@@ -296,8 +300,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 status.markPausesVerified(pauseCount);
             } else if (!isCaughtUp()) {
                 link.findClusterMismatch()
-                        .ifPresent(mismatch -> replica.haltReason.complete("the catalog refuses this worker: "
-                                + mismatch + ". Start the worker with its own or an empty data directory"));
+                        .ifPresent(
+                                mismatch -> replica.haltReason.complete(
+                                        "the catalog refuses this worker: " + mismatch
+                                                + ". Find out which node has the wrong data directory, correct that, and restart the worker"));
             }
             String reason = getRecoveryStatus().getReason();
             if (!reason.isEmpty() && !reason.equals(loggedWaitReason)) {

@@ -24,6 +24,7 @@ final class MetadataCluster {
     final SimulatedNetwork network;
     final MembershipCluster membership;
     final SimulatedCatalog catalog;
+    final long clusterId;
     private final Set<FenceRule> rules;
     private final Map<String, SimulatedDisk> disks = new TreeMap<>();
     private final Map<String, WorkerMetadataService> services = new TreeMap<>();
@@ -43,6 +44,10 @@ final class MetadataCluster {
         catalog.names.forEach(catalog::startReplica);
         getWorkerNames().forEach(this::startWorker);
         waitUntilSettled();
+        clusterId = getService(getWorkerNames().getFirst())
+                .getSnapshot()
+                .getLineage()
+                .getClusterId();
     }
 
     List<String> getWorkerNames() {

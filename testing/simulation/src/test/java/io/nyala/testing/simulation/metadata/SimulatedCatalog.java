@@ -38,6 +38,10 @@ final class SimulatedCatalog {
                 .mapToObj(index -> "catalog-" + index)
                 .toList();
         addresses = names.stream().map(SimulatedNetwork::getAddress).toList();
+        bootstrapDisks();
+    }
+
+    void bootstrapDisks() {
         MetadataEditor editor = new MetadataEditor(MetadataState.INITIAL);
         MetadataState.createBootstrapChanges("admin", null).forEach(editor::applyChange);
         MetadataState seed = editor.finish().state();

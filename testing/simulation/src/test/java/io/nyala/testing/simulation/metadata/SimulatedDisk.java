@@ -14,9 +14,12 @@ import java.util.random.RandomGenerator;
 
 /** A worker's metadata disk. It remembers every content that it has held, so that a restart can find any older copy. */
 final class SimulatedDisk implements ReplicaStorage {
-    private record Image(MetadataState state, Map<Marker, String> markers) {}
+    private static final int LOG_VERSION_COUNT = 8;
 
-    private final List<Image> history = new ArrayList<>(List.of(new Image(MetadataState.INITIAL, Map.of())));
+    /** @param log the last versions, which a start replays */
+    private record Image(MetadataState state, List<MetadataEditor.Result> log, Map<Marker, String> markers) {}
+
+    private final List<Image> history = new ArrayList<>(List.of(new Image(MetadataState.INITIAL, List.of(), Map.of())));
     private int syncedCount = 1;
 
     MetadataState getState() {
@@ -58,13 +61,18 @@ final class SimulatedDisk implements ReplicaStorage {
 
     @Override
     public MetadataState loadState(Consumer<MetadataEditor.Result> replayListener) {
+        history.getLast().log().forEach(replayListener);
         syncLog();
         return getState();
     }
 
     @Override
     public void appendVersions(List<MetadataEditor.Result> versions) {
-        versions.forEach(version -> appendState(version.state()));
+        for (MetadataEditor.Result version : versions) {
+            List<MetadataEditor.Result> log = new ArrayList<>(history.getLast().log());
+            log.add(version);
+            appendState(version.state(), log.size() > LOG_VERSION_COUNT ? List.of(version) : log);
+        }
     }
 
     @Override
@@ -74,7 +82,7 @@ final class SimulatedDisk implements ReplicaStorage {
 
     @Override
     public void replaceState(MetadataState state) {
-        appendState(state);
+        appendState(state, List.of());
         syncLog();
     }
 
@@ -84,14 +92,14 @@ final class SimulatedDisk implements ReplicaStorage {
     @Override
     public void close() {}
 
-    private void appendState(MetadataState state) {
-        history.add(new Image(state, history.getLast().markers()));
+    private void appendState(MetadataState state, List<MetadataEditor.Result> log) {
+        history.add(new Image(state, log, history.getLast().markers()));
     }
 
     private void editMarkers(Consumer<Map<Marker, String>> edit) {
         Map<Marker, String> markers = new EnumMap<>(Marker.class);
         markers.putAll(history.getLast().markers());
         edit.accept(markers);
-        history.add(new Image(getState(), markers));
+        history.add(new Image(getState(), history.getLast().log(), markers));
     }
 }

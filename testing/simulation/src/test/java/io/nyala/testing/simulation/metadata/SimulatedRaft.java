@@ -336,7 +336,7 @@ final class SimulatedRaft implements ReplicatedLog {
 
     private @Nullable AppendReply handleAppend(
             long term, int previousCount, long previousTerm, List<CatalogDisk.Entry> entries, int commitCount) {
-        if (!barrier.mayFollow(term)) {
+        if (!barrier.mayHandleAppend(term, disk.term)) {
             return null;
         }
         observeTerm(term);
@@ -372,7 +372,7 @@ final class SimulatedRaft implements ReplicatedLog {
         disk.setLogAside();
         appliedCount = 0;
         store.resetTo(CatalogImage.EMPTY);
-        barrier = createBarrier(RecoveryState.SILENT);
+        barrier = createBarrier(RecoveryState.EMPTY);
         peerStatuses = new TreeMap<>();
         statusTick = 0;
     }

@@ -1,0 +1,46 @@
+package io.nyala.storage.maintenance;
+
+import io.nyala.health.MembershipService;
+import io.nyala.metadata.MetadataService;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.Scheduler;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ReplicaPins;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs the real FileDeleter in a simulated process, which must not block. It applies deletion records and reclaims
+ * files. Releases of replica sets copy files, and are left to FileDeleterTest.
+ */
+public final class SimulatedFileDeleter {
+    private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(2);
+
+    private SimulatedFileDeleter() {}
+
+    @SuppressWarnings("NullAway")
+    public static void start(
+            RpcTransport process, MembershipService membership, MetadataService metadata, ReplicaDirectory directory) {
+        // reclaimFiles runs only after the real fence has passed, so its own blocking call returns the local snapshot.
+        MetadataService fencedMetadata = (MetadataService) Proxy.newProxyInstance(
+                MetadataService.class.getClassLoader(),
+                new Class<?>[] {MetadataService.class},
+                (_, method, arguments) -> method.getName().equals("getFencedSnapshot")
+                        ? CompletableFuture.completedFuture(metadata.getSnapshot())
+                        : method.invoke(metadata, arguments));
+        Scheduler scheduler = process.getScheduler();
+        FileDeleter deleter = new FileDeleter(
+                new Peers(process, membership, fencedMetadata),
+                directory,
+                null,
+                new ReplicaPins(scheduler),
+                scheduler,
+                scheduler);
+        metadata.setDeletionListener(deleter::submitDeletion);
+        scheduler.scheduleRepeating(
+                RECLAIM_INTERVAL,
+                () -> metadata.getFencedSnapshot(0, false).thenRun(() -> scheduler.execute(deleter::reclaimFiles)));
+    }
+}

@@ -1,0 +1,243 @@
+package io.nyala.testing.simulation.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Schedules that were derived from defects, with what a client or an operator must observe on the way. */
+enum RecoveryScenario {
+    OLD_MACHINE(3, 3, run -> loseOneMachine(run, Disk.OLD)),
+    EMPTY_MACHINE(3, 3, run -> loseOneMachine(run, Disk.EMPTY)),
+    RESTORED_CATALOG(3, 3, run -> loseCatalog(run, Disk.BACKUP, Disk.BACKUP)),
+    TWO_EMPTY_CATALOG_DISKS(3, 3, run -> loseCatalog(run, Disk.EMPTY, Disk.INTACT)),
+    RESTORED_CATALOG_THAT_FAILS_AGAIN(3, 3, RecoveryScenario::loseCatalogTwice),
+    BOOTSTRAP_ON_EMPTY_CATALOG_DISKS(3, 3, RecoveryScenario::bootstrapAgain),
+    RESTARTED_WITNESSES(3, 3, RecoveryScenario::restartWitnessesWithoutCatalog),
+    ROLLING_RESTART_WITHOUT_CATALOG(3, 3, RecoveryScenario::restartWitnessesInTurn),
+    FOREIGN_WORKER(3, 3, run -> startForeignWorker(run, Disk.FOREIGN)),
+    FOREIGN_WORKER_WITHOUT_ID(1, 3, run -> startForeignWorker(run, Disk.FOREIGN_WITHOUT_ID)),
+    ONE_OF_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> removeFrozenWitnesses(run, 1)),
+    ALL_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> removeFrozenWitnesses(run, 3)),
+    ISOLATED_WITNESS_REMOVED(3, 5, RecoveryScenario::removeIsolatedWitness),
+    COMMIT_WITHOUT_SYNC_OR_WITNESSES(3, 3, RecoveryScenario::commitWithoutWitnesses),
+    WITNESS_REVERTS_AFTER_ITS_REPORT(3, 3, RecoveryScenario::revertAfterReport),
+    UNACKNOWLEDGED_COMPACTION_IS_LOST(1, 5, RecoveryScenario::loseCompaction),
+    OPERATOR_ABANDONS_INTACT_MACHINE(3, 3, RecoveryScenario::abandonIntactMachine);
+
+    private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
+
+    private final int replicaCount;
+    private final int workerCount;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final Consumer<RecoveryRun> schedule;
+
+    RecoveryScenario(int replicaCount, int workerCount, Consumer<RecoveryRun> schedule) {
+        this.replicaCount = replicaCount;
+        this.workerCount = workerCount;
+        this.schedule = schedule;
+    }
+
+    /** Returns the violations. */
+    List<String> runSchedule(long seed, Set<FenceRule> rules) {
+        try (RecoveryRun run = new RecoveryRun(seed, replicaCount, workerCount, rules)) {
+            return run.checkSchedule(
+                    schedule, this == UNACKNOWLEDGED_COMPACTION_IS_LOST || this == OPERATOR_ABANDONS_INTACT_MACHINE);
+        }
+    }
+
+    private static void loseOneMachine(RecoveryRun run, Disk disk) {
+        stopAllWithLaggingMachine(run);
+        run.replaceDisk("catalog-0", disk);
+        run.replaceDisk("worker-0", disk);
+        run.startNodes(List.of("catalog-0", "worker-0", "catalog-2", "worker-2"));
+        run.runClients(RECOVERY_TIME);
+        assertAwaited(run, "catalog-1:7400", "worker-1");
+    }
+
+    private static void loseCatalog(RecoveryRun run, Disk firstTwoDisks, Disk lastDisk) {
+        stopAllWithLaggingMachine(run);
+        run.replaceDisk("catalog-0", firstTwoDisks);
+        run.replaceDisk("catalog-1", firstTwoDisks);
+        run.replaceDisk("catalog-2", lastDisk);
+        startCatalogWithLaggingWorker(run);
+    }
+
+    private static void loseCatalogTwice(RecoveryRun run) {
+        loseCatalog(run, Disk.BACKUP, Disk.BACKUP);
+        run.killNodes(run.cluster.catalog.names);
+        run.startNodes(run.cluster.getWorkerNames());
+        run.runClients(RECOVERY_TIME);
+    }
+
+    private static void bootstrapAgain(RecoveryRun run) {
+        stopAllWithLaggingMachine(run);
+        run.cluster.catalog.bootstrapDisks();
+        startCatalogWithLaggingWorker(run);
+    }
+
+    private static void restartWitnessesWithoutCatalog(RecoveryRun run) {
+        stopAllWithLaggingMachine(run);
+        run.replaceDisk("worker-0", Disk.OLD);
+        run.replaceDisk("worker-1", Disk.EMPTY);
+        run.startNodes(run.cluster.getWorkerNames());
+        run.runClients(RECOVERY_TIME);
+        assertAwaited(run, "catalog-0:7400", "catalog-1:7400", "catalog-2:7400");
+    }
+
+    private static void restartWitnessesInTurn(RecoveryRun run) {
+        ThreeMachineSchedules.commitRows(run, false, true);
+        run.killNodes(run.cluster.catalog.names);
+        for (String name : run.cluster.getWorkerNames()) {
+            run.killNodes(List.of(name));
+            run.replaceDisk(name, Disk.OLD);
+            run.startNodes(List.of(name));
+            run.simulator.runFor(Duration.ofSeconds(2));
+            assertThat(run.waitFor(run.workload.startRead(name)))
+                    .as("a read on " + name)
+                    .isTrue();
+        }
+    }
+
+    /** The catalog restarts too, so that it verifies its log against the foreign worker. */
+    private static void startForeignWorker(RecoveryRun run, Disk disk) {
+        run.killNodes(List.of("worker-2"));
+        run.killNodes(run.cluster.catalog.names);
+        run.replaceDisk("worker-2", disk);
+        run.startNodes(run.nodeNames);
+        run.runClients(RECOVERY_TIME);
+        assertThat(run.cluster.getService("worker-2").getHaltReason()).isCompleted();
+        assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
+    }
+
+    /** The catalog's connections to the frozen workers stay open. They wake up when all others are frozen. */
+    private static void removeFrozenWitnesses(RecoveryRun run, int removedCount) {
+        List<String> frozenNames = List.of("worker-2", "worker-3", "worker-4");
+        run.pauseNodes(frozenNames);
+        run.isolateNodes(frozenNames);
+        frozenNames.stream()
+                .limit(removedCount)
+                .forEach(name -> assertThat(run.waitFor(run.removeWorker(name, "worker-0")))
+                        .isTrue());
+        boolean isAcknowledged = run.waitFor(run.workload.startAppend("worker-0", true));
+        run.resumeNodes(frozenNames);
+        run.runClients(RECOVERY_TIME);
+        assertThat(isAcknowledged).isEqualTo(removedCount == frozenNames.size());
+    }
+
+    private static void removeIsolatedWitness(RecoveryRun run) {
+        run.isolateNodes(List.of("worker-2", "worker-3", "worker-4"));
+        assertThat(run.waitFor(run.removeWorker("worker-2", "worker-0"))).isTrue();
+        run.waitFor(run.workload.startAppend("worker-0", true));
+        assertThat(run.waitFor(run.workload.startRead("worker-3")))
+                .as("a read that cannot tell this from an outage")
+                .isTrue();
+    }
+
+    /** The two witnesses that lack the commit keep running, so the recovery needs neither the third nor the replica. */
+    private static void commitWithoutWitnesses(RecoveryRun run) {
+        run.isolateNodes(List.of("worker-1", "worker-2"));
+        run.simulator.runFor(RECOVERY_TIME);
+        assertThat(run.waitFor(run.workload.startAppend("worker-0", false)))
+                .as("a commit on all replicas")
+                .isTrue();
+        run.killNodes(List.of("catalog-2"));
+        run.simulator.runFor(RECOVERY_TIME);
+        run.waitFor(run.workload.startAppend("worker-0", false));
+        run.killNodes(List.of("catalog-0", "catalog-1", "worker-0"));
+        run.replaceDisk("catalog-0", Disk.OLD);
+        run.replaceDisk("worker-0", Disk.OLD);
+        run.healNetwork();
+        run.startNodes(List.of("catalog-0", "catalog-2", "worker-0"));
+        run.runClients(RECOVERY_TIME);
+    }
+
+    /** worker-0 reports a commit, loses it, and recovers from the two others just before worker-1 completes the majority. */
+    private static void revertAfterReport(RecoveryRun run) {
+        WorkerMetadataService coordinator = run.cluster.getService("worker-1");
+        CompletableFuture<Long> writeId = coordinator.submitWriteStart(MetadataService.TIMEOUT);
+        run.waitFor(writeId);
+        run.saveDisks();
+        run.addPartition(
+                "catalog to worker-2",
+                (sender, receiver) -> sender.startsWith("catalog") && receiver.equals("worker-2"));
+        Runnable resumeDeltas = run.cluster.network.addPartition(
+                (sender, receiver) -> sender.startsWith("catalog") && receiver.equals("worker-1"))::close;
+        CompletableFuture<CommitResult> write = run.workload.commitRow(coordinator, writeId.join(), true);
+        run.simulator.runFor(Duration.ofMillis(100));
+        run.addPartition(
+                "worker-0 and catalog",
+                (sender, receiver) ->
+                        (sender + receiver).contains("worker-0") && (sender + receiver).contains("catalog"));
+        run.killNodes(List.of("worker-0"));
+        run.replaceDisk("worker-0", Disk.OLD);
+        run.startNodes(List.of("worker-0"));
+        run.simulator.runFor(Duration.ofMillis(1500));
+        resumeDeltas.run();
+        run.waitFor(write);
+        run.isolateNodes(List.of("worker-0", "worker-2"));
+        run.waitFor(run.workload.startRead("worker-2"));
+    }
+
+    /** Only a minority of the witnesses applies a compaction, and the catalog loses it after the grace period. */
+    private static void loseCompaction(RecoveryRun run) {
+        run.pauseNodes(List.of("worker-2", "worker-3", "worker-4"));
+        run.isolateNodes(List.of("worker-2", "worker-3", "worker-4"));
+        run.workload.startCompaction("worker-0");
+        run.simulator.runFor(RECOVERY_TIME);
+        run.killNodes(List.of("catalog-0", "worker-0", "worker-1", "worker-2", "worker-3", "worker-4"));
+        run.replaceDisk("catalog-0", Disk.OLD);
+        run.healNetwork();
+        run.simulator.runFor(RECOVERY_TIME);
+        run.startNodes(List.of("catalog-0", "worker-2", "worker-3", "worker-4"));
+        run.simulator.runFor(RECOVERY_TIME);
+        run.abandonNodes(List.of("worker-0", "worker-1"));
+        run.runClients(RECOVERY_TIME);
+    }
+
+    /** The operator accepts the loss, and the intact worker then keeps its side of the fork through a restart. */
+    private static void abandonIntactMachine(RecoveryRun run) {
+        loseOneMachine(run, Disk.OLD);
+        MetadataState intactState = run.cluster.getDisk("worker-1").getState();
+        run.simulator.runFor(RECOVERY_TIME);
+        run.workload.visibleRows.clear();
+        run.abandonNodes(List.of("catalog-1:7400", "worker-1"));
+        run.runClients(RECOVERY_TIME);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            run.killNodes(List.of("worker-1"));
+            run.startNodes(run.nodeNames);
+            run.runClients(RECOVERY_TIME);
+            Stream.of("worker-0", "worker-1").forEach(name -> run.workload.checkFiles(name, intactState));
+            assertThat(run.cluster.getService("worker-1").getHaltReason()).isCompleted();
+            assertThat(run.cluster.getDisk("worker-1").getState()).isSameAs(intactState);
+        }
+    }
+
+    private static void stopAllWithLaggingMachine(RecoveryRun run) {
+        ThreeMachineSchedules.commitRows(run, true, true);
+        run.killNodes(run.nodeNames);
+        run.healNetwork();
+    }
+
+    private static void startCatalogWithLaggingWorker(RecoveryRun run) {
+        run.startNodes(List.of("catalog-0", "catalog-1", "catalog-2", "worker-2"));
+        run.runClients(RECOVERY_TIME);
+        assertAwaited(run, "worker-0", "worker-1");
+    }
+
+    private static void assertAwaited(RecoveryRun run, String... expectedNames) {
+        assertThat(run.cluster.getService("worker-2").getRecoveryStatus().getAwaitedNamesList())
+                .containsExactly(expectedNames);
+    }
+}
