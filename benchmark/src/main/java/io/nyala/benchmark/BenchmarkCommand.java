@@ -1,6 +1,7 @@
 package io.nyala.benchmark;
 
 import io.nyala.benchmark.client.ClientPathsCommand;
+import io.nyala.benchmark.client.OverloadCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
 import io.nyala.benchmark.kernel.OperatorCommand;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
             KernelCommand.class,
             ParquetCommand.class,
             OperatorCommand.class,
+            OverloadCommand.class,
             TpcCommand.class,
         })
 public final class BenchmarkCommand {

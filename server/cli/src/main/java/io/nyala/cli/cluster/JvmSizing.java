@@ -28,6 +28,9 @@ record JvmSizing(int processorCount, long memoryBytes) {
     /** The largest heap with compressed references, which the AOT cache assumes. */
     private static final long MAX_HEAP_BYTES = 30L << 30;
 
+    /** A full collection of a larger heap can pause a worker until it is declared dead. See journal/memory-budget.md. */
+    private static final long MAX_STOP_THE_WORLD_HEAP_BYTES = 4L << 30;
+
     static JvmSizing forThisMachine() {
         return new JvmSizing(
                 Runtime.getRuntime().availableProcessors(),
@@ -59,12 +62,19 @@ record JvmSizing(int processorCount, long memoryBytes) {
         int compilerLevel = role == NodeRole.WORKER && isDense ? 1 : 4;
         return List.of(
                 "-XX:ActiveProcessorCount=" + nodeProcessorCount,
-                nodeProcessorCount > 1 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+                chooseCollector(heapBytes, nodeProcessorCount),
                 "-Xmx" + heapBytes / MIB + "m",
                 "-Xms" + initialHeapBytes / MIB + "m",
                 "-XX:MaxDirectMemorySize=" + Math.max(heapBytes / 2, 256 * MIB) / MIB + "m",
                 "-XX:ReservedCodeCacheSize=" + (heapBytes < 1024 * MIB ? 96 : 240) + "m",
                 "-XX:TieredStopAtLevel=" + compilerLevel,
                 "-Djdk.virtualThreadScheduler.maxPoolSize=" + (nodeProcessorCount + SPARE_CARRIER_COUNT));
+    }
+
+    private static String chooseCollector(long heapBytes, int nodeProcessorCount) {
+        if (heapBytes > MAX_STOP_THE_WORLD_HEAP_BYTES) {
+            return "-XX:+UseG1GC";
+        }
+        return nodeProcessorCount > 1 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC";
     }
 }

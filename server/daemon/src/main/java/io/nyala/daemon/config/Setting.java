@@ -181,7 +181,7 @@ public record Setting<T>(
             ValueParsers::parseSize,
             null,
             EnumSet.of(WORKER),
-            "The memory that all queries, loads and sessions on this worker may hold together. Default: half of the Java heap.");
+            "The memory that all queries, loads and sessions on this worker may hold together. Default: half of the Java heap, and at most 1.5 GiB per processor.");
     public static final Setting<Path> SPILL_DIRECTORY = define(
             "spill-directory",
             "DIRECTORY",
