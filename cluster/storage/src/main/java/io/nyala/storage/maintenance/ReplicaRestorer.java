@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRestorer.class);
-    private static final int CONCURRENT_FILE_COUNT = 4;
+    private static final int CONCURRENT_BATCH_COUNT = 4;
+    private static final int BATCH_FILE_COUNT = 64;
     private static final long MAX_RETRY_SECONDS = 8;
 
     final LongAdder restoredCount = new LongAdder();
@@ -50,8 +51,9 @@ final class ReplicaRestorer {
                 FileLists.findFiles(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), fileIds::contains);
         fileIds.removeAll(files.stream().map(DataFile::fileId).collect(Collectors.toSet()));
         fileIds.forEach(suspects::removeFile);
-        List<String> errors = files.stream()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, file -> restoreFile(file, snapshot)))
+        List<String> errors = files.stream().collect(Collectors.groupingBy(DataFile::replicaSetId)).values().stream()
+                .flatMap(setFiles -> setFiles.stream().gather(Gatherers.windowFixed(BATCH_FILE_COUNT)))
+                .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> restoreFiles(batch, snapshot)))
                 .flatMap(List::stream)
                 .toList();
         if (!errors.isEmpty()) {
@@ -68,17 +70,23 @@ final class ReplicaRestorer {
         }
     }
 
-    /** Returns the error message, if there is one. */
-    private List<String> restoreFile(DataFile file, MetadataSnapshot snapshot) {
-        List<String> sourceNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames();
+    /** Returns an error message for each of files, all of one replica set, that could not be restored. */
+    private List<String> restoreFiles(List<DataFile> files, MetadataSnapshot snapshot) {
+        List<String> sourceNames =
+                snapshot.getReplicaSet(files.getFirst().replicaSetId()).workerNames();
         try {
             Futures.awaitResult(copier.requestCopies(
-                    peers.getLocalName(), List.of(FileIdentity.of(file)), sourceNames, CopyMode.REPAIR));
-            suspects.removeFile(file.fileId());
-            restoredCount.increment();
+                    peers.getLocalName(), files.stream().map(FileIdentity::of).toList(), sourceNames, CopyMode.REPAIR));
+            files.forEach(file -> suspects.removeFile(file.fileId()));
+            restoredCount.add(files.size());
             return List.of();
         } catch (NyalaException e) {
-            return List.of(e.getMessage());
+            // The error does not say which of the other files have been restored.
+            return files.size() == 1
+                    ? List.of(e.getMessage())
+                    : files.stream()
+                            .flatMap(file -> restoreFiles(List.of(file), snapshot).stream())
+                            .toList();
         }
     }
 }

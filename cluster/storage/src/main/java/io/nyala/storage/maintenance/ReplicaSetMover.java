@@ -21,18 +21,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries out the planner's moves: new members first copy every file of the set, and only then does the set change. */
 final class ReplicaSetMover {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSetMover.class);
-    private static final int BATCH_FILE_COUNT = 32;
+    private static final int BATCH_FILE_COUNT = 256;
     private static final int CONFIRMATION_FILE_COUNT = 1024;
-    private static final int CONCURRENT_BATCH_COUNT = 3;
+    private static final int CONCURRENT_BATCH_COUNT = 2;
+    private static final int CONCURRENT_MOVE_COUNT = 8;
     private static final int MAX_COMMIT_ATTEMPTS = 20;
     private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -42,7 +44,7 @@ final class ReplicaSetMover {
     private final ReplicaCopier copier;
     private final RepairPlanner planner;
     private final MonotonicClock clock;
-    private final Map<String, Long> workerFailureNanos = new HashMap<>();
+    private final Map<String, Long> workerFailureNanos = new ConcurrentHashMap<>();
     private final Map<Integer, Long> setFailureNanos = new HashMap<>();
 
     ReplicaSetMover(Peers peers, ReplicaCopier copier, Duration repairDelay, MonotonicClock clock) {
@@ -52,23 +54,32 @@ final class ReplicaSetMover {
         planner = new RepairPlanner(peers.getLocalName(), repairDelay, clock.getNanos());
     }
 
-    /** Runs the moves that are due, one after another. */
+    /** Runs the moves that are due, several at a time, since they have different targets. */
     void moveReplicaSets() {
-        for (Move move = planNextMove(); move != null; move = planNextMove()) {
-            try {
-                runMove(move);
-            } catch (NyalaException e) {
-                setFailureNanos.put(move.set().id(), clock.getNanos());
-                LOG.warn(
-                        "Could not move replica set {} to {}; will retry: {}",
-                        move.set().workerNames(),
-                        move.workerNames(),
-                        e.getMessage());
-            }
+        for (List<Move> moves = planNextMoves(); !moves.isEmpty(); moves = planNextMoves()) {
+            moves.stream()
+                    .gather(Gatherers.mapConcurrent(CONCURRENT_MOVE_COUNT, this::tryMove))
+                    .flatMap(Optional::stream)
+                    .forEach(setId -> setFailureNanos.put(setId, clock.getNanos()));
         }
     }
 
-    private @Nullable Move planNextMove() {
+    /** Returns the id of the set if the move has failed. */
+    private Optional<Integer> tryMove(Move move) {
+        try {
+            runMove(move);
+            return Optional.empty();
+        } catch (NyalaException e) {
+            LOG.warn(
+                    "Could not move replica set {} to {}; will retry: {}",
+                    move.set().workerNames(),
+                    move.workerNames(),
+                    e.getMessage());
+            return Optional.of(move.set().id());
+        }
+    }
+
+    private List<Move> planNextMoves() {
         long nowNanos = clock.getNanos();
         setFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > RETRY_NANOS);
         workerFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > 3 * RETRY_NANOS);
@@ -81,8 +92,8 @@ final class ReplicaSetMover {
         }
         return moves.stream()
                 .filter(move -> !setFailureNanos.containsKey(move.set().id()))
-                .findFirst()
-                .orElse(null);
+                .limit(CONCURRENT_MOVE_COUNT)
+                .toList();
     }
 
     /**

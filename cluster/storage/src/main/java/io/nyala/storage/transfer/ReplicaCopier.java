@@ -14,7 +14,6 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.CopyRequest;
-import io.nyala.storage.proto.FileCopy;
 import io.nyala.storage.transfer.FileDownloader.Download;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +31,18 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaCopier {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaCopier.class);
     private static final int MAX_CONCURRENT_COPIES = 8;
+
+    /** A small file takes a round trip and an fsync, and concurrent fsyncs share one commit of the file system's journal. */
+    private static final int MAX_CONCURRENT_REPAIRS = 32;
+
+    /** What a file costs the repair rate at least: one block of the file system. */
+    private static final long MIN_REPAIR_COST_BYTES = 4096;
+
     private static final Duration BASE_COPY_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A repair shares the receiver's rate with all others. The connection's own watch detects a worker that has stopped. */
+    private static final Duration BASE_REPAIR_TIMEOUT = Duration.ofMinutes(30);
+
     private static final int CONFIRMATION_FILE_COUNT = 1024;
     private static final long MIN_BYTES_PER_SECOND = 512 * 1024;
 
@@ -46,7 +56,7 @@ public final class ReplicaCopier {
     private final long reservedBytes;
     private final Throttle repairThrottle;
     private final Semaphore writePermits = new Semaphore(MAX_CONCURRENT_COPIES, true);
-    private final Semaphore repairPermits = new Semaphore(MAX_CONCURRENT_COPIES / 2, true);
+    private final Semaphore repairPermits = new Semaphore(MAX_CONCURRENT_REPAIRS, true);
 
     /** @param executor runs tasks that block */
     public ReplicaCopier(
@@ -65,7 +75,7 @@ public final class ReplicaCopier {
         this.executor = executor;
         downloader = new FileDownloader(peers, directory);
         reservedBytes = config.reservedBytes();
-        repairThrottle = new Throttle(config.repairBytesPerSecond());
+        repairThrottle = new Throttle(config.repairBytesPerSecond(), MIN_REPAIR_COST_BYTES);
     }
 
     public void registerHandler() {
@@ -123,7 +133,8 @@ public final class ReplicaCopier {
         if (targetName.equals(peers.getLocalName())) {
             return startCopy(request.build());
         }
-        Duration timeout = BASE_COPY_TIMEOUT.plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
+        Duration timeout = (request.getIsRepair() ? BASE_REPAIR_TIMEOUT : BASE_COPY_TIMEOUT)
+                .plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
         return peers.sendRequest(targetName, Peers.COPY_MESSAGE, request.build(), Acknowledgement.parser(), timeout);
     }
 
@@ -149,38 +160,84 @@ public final class ReplicaCopier {
         return CompletableFuture.supplyAsync(() -> copyFiles(request), executor);
     }
 
-    /**
-     * In a repair, a file that no source can supply does not keep the others from being copied. It then fails the
-     * request with UNDEFINED_FILE, which tells it from a failure of this worker.
-     */
     private Acknowledgement copyFiles(CopyRequest request) {
-        Semaphore permits = request.getIsRepair() ? repairPermits : writePermits;
-        permits.acquireUninterruptibly();
+        List<FileIdentity> files =
+                request.getFilesList().stream().map(FileIdentity::decode).toList();
         try {
-            if (request.hasJoinedSetId()) {
-                pins.pinSet(new ReplicaSet(
-                        request.getJoinedSetId(), request.getSourceNamesList(), request.getJoinedSetVersion()));
-            }
-            ReplicaFailureException sourceFailure = null;
-            for (FileCopy file : request.getFilesList()) {
-                try {
-                    copyFile(FileIdentity.decode(file), request);
-                } catch (ReplicaFailureException e) {
-                    if (!request.getIsRepair()) {
-                        throw e;
-                    }
-                    sourceFailure = copyFromBackup(FileIdentity.decode(file)) ? sourceFailure : e;
-                }
-            }
-            directory.syncDirectory();
-            if (sourceFailure != null) {
-                throw new NyalaException(SqlState.UNDEFINED_FILE, sourceFailure.getMessage(), sourceFailure);
+            if (request.getIsRepair()) {
+                repairFiles(files, request);
+            } else {
+                copyUncommittedFiles(files, request);
             }
             return Acknowledgement.getDefaultInstance();
         } catch (IOException e) {
             throw StorageErrors.createWriteError(e);
+        }
+    }
+
+    private void copyUncommittedFiles(List<FileIdentity> files, CopyRequest request) throws IOException {
+        writePermits.acquireUninterruptibly();
+        try {
+            for (FileIdentity file : files) {
+                checkFreeSpace(0);
+                if (copyFile(file, request, Throttle.UNLIMITED)) {
+                    checkWriteIsOpen(file.fileId());
+                }
+            }
+            directory.syncDirectory();
         } finally {
-            permits.release();
+            writePermits.release();
+        }
+    }
+
+    /**
+     * A file that no source can supply does not keep the others from being copied. It then fails the request with
+     * UNDEFINED_FILE, which tells it from a failure of this worker.
+     */
+    private void repairFiles(List<FileIdentity> files, CopyRequest request) throws IOException {
+        pinJoinedSet(request);
+        List<NyalaException> errors = files.stream()
+                .filter(file -> !request.getIsConfirmation()
+                        || suspects.containsFile(file.fileId())
+                        || !directory.hasRightSize(file))
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REPAIRS, file -> repairFile(file, request)))
+                .flatMap(Optional::stream)
+                .toList();
+        directory.syncDirectory();
+        for (NyalaException error : errors) {
+            if (!(error instanceof ReplicaFailureException)) {
+                throw error;
+            }
+        }
+        if (!errors.isEmpty()) {
+            throw new NyalaException(SqlState.UNDEFINED_FILE, errors.getFirst().getMessage(), errors.getFirst());
+        }
+    }
+
+    /** Returns an error, since throwing it would interrupt the other copies of the request. */
+    private Optional<NyalaException> repairFile(FileIdentity file, CopyRequest request) {
+        repairPermits.acquireUninterruptibly();
+        try {
+            try {
+                copyFile(file, request, repairThrottle);
+            } catch (ReplicaFailureException e) {
+                if (!copyFromBackup(file)) {
+                    throw e;
+                }
+            }
+            pinJoinedSet(request);
+            return Optional.empty();
+        } catch (IOException | NyalaException e) {
+            return Optional.of(StorageErrors.convertWriteError(e));
+        } finally {
+            repairPermits.release();
+        }
+    }
+
+    private void pinJoinedSet(CopyRequest request) {
+        if (request.hasJoinedSetId()) {
+            pins.pinSet(new ReplicaSet(
+                    request.getJoinedSetId(), request.getSourceNamesList(), request.getJoinedSetVersion()));
         }
     }
 
@@ -193,16 +250,10 @@ public final class ReplicaCopier {
         return source.isPresent();
     }
 
-    private void copyFile(FileIdentity file, CopyRequest request) throws IOException {
-        Throttle throttle = request.getIsRepair() ? repairThrottle : Throttle.UNLIMITED;
-        if (!request.getIsRepair()) {
-            checkFreeSpace(0);
-        }
-        if (request.getIsConfirmation() && !suspects.containsFile(file.fileId()) && directory.hasRightSize(file)) {
-            return;
-        }
+    /** Returns whether the file had to be fetched. */
+    private boolean copyFile(FileIdentity file, CopyRequest request, Throttle throttle) throws IOException {
         if (directory.hasIntactCopy(file, throttle::acquireBytes) && makeDurable(file)) {
-            return;
+            return false;
         }
         checkFreeSpace(file.sizeBytes());
         Download download = downloader.downloadFile(file, request.getSourceNamesList(), throttle);
@@ -214,9 +265,7 @@ public final class ReplicaCopier {
             throw e;
         }
         ChecksumFiles.saveChecksums(directory.getPath(file.fileId()), download.checksums());
-        if (!request.getIsRepair()) {
-            checkWriteIsOpen(file.fileId());
-        }
+        return true;
     }
 
     /**

@@ -11,7 +11,7 @@ import java.util.Map;
  * to it yet, so they look like surplus copies. Thread-safe.
  */
 public final class ReplicaPins {
-    /** Each request of a move renews its pin, so only an abandoned move reaches this timeout. */
+    /** Each file of a move renews its pin, so only an abandoned move reaches this timeout. */
     public static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     private record Pin(ReplicaSet baseSet, long startNanos) {}

@@ -15,20 +15,25 @@ public final class Throttle {
     private static final long MIN_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
     private final long bytesPerSecond;
+    private final long minCostBytes;
     private long nextFreeNanos = System.nanoTime();
 
     public Throttle(long bytesPerSecond) {
+        this(bytesPerSecond, FILE_OVERHEAD_BYTES);
+    }
+
+    public Throttle(long bytesPerSecond, long minCostBytes) {
+        this.minCostBytes = minCostBytes;
         this.bytesPerSecond = bytesPerSecond;
     }
 
-    /** Waits once earlier calls exceed the rate by MIN_WAIT_NANOS. A call costs at least FILE_OVERHEAD_BYTES. */
+    /** Waits once earlier calls exceed the rate by MIN_WAIT_NANOS. A call costs at least minCostBytes. */
     public void acquireBytes(long byteCount) {
         long waitNanos;
         synchronized (this) {
             long nowNanos = System.nanoTime();
             waitNanos = Math.max(0, nextFreeNanos - nowNanos);
-            nextFreeNanos =
-                    nowNanos + waitNanos + (long) (Math.max(byteCount, FILE_OVERHEAD_BYTES) * 1e9 / bytesPerSecond);
+            nextFreeNanos = nowNanos + waitNanos + (long) (Math.max(byteCount, minCostBytes) * 1e9 / bytesPerSecond);
         }
         if (waitNanos >= MIN_WAIT_NANOS) {
             sleepFor(Duration.ofNanos(waitNanos));
