@@ -13,13 +13,22 @@ public final class ThreadPools {
 
     /** Returns a pool of up to threadCount daemon platform threads, which end when idle, with an unbounded queue. */
     public static ExecutorService createOnDemandPool(String name, int threadCount) {
+        return createOnDemandPool(name, threadCount, Thread.NORM_PRIORITY);
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck")
+    public static ExecutorService createOnDemandPool(String name, int threadCount, int threadPriority) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 IDLE_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name(name + "-", 0).factory());
+                Thread.ofPlatform()
+                        .daemon()
+                        .priority(threadPriority)
+                        .name(name + "-", 0)
+                        .factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

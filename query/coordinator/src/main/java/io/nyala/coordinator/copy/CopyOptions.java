@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options of a COPY statement, with PostgreSQL's defaults.
  *
+ * @param quote the backslash, as is escape, outside the CSV format
  * @param forcedQuotes the indexes of the columns that FORCE_QUOTE names, and likewise for the two following sets
  * @param allowsRounding false makes a text an error if ExactText refuses it
  */
@@ -60,7 +61,7 @@ public record CopyOptions(
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COPY supports only the encoding UTF8");
         }
         boolean isCsv = format == Format.CSV;
-        byte quote = parseCharacter(options, "quote", '"');
+        byte quote = parseCharacter(options, "quote", isCsv ? '"' : '\\');
         CopyOptions result = new CopyOptions(
                 format,
                 parseCharacter(options, "delimiter", isCsv ? ',' : '\t'),

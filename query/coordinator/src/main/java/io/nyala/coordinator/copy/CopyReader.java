@@ -1,84 +1,89 @@
 package io.nyala.coordinator.copy;
 
-import static java.util.Objects.requireNonNull;
-
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
-import io.nyala.coordinator.format.PgValueFormat;
-import io.nyala.coordinator.format.Utf8;
-import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.spool.InputSpool;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.Evaluator;
-import io.nyala.function.ExpressionCompiler;
-import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.BytesVectorBuilder;
-import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
-import io.nyala.vector.Vector;
-import io.nyala.vector.VectorBuilder;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.util.Iterator;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NoSuchElementException;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 
-/** Decodes the input of COPY FROM into batches with all columns of the table. Errors name the line and the column. */
-public final class CopyReader implements Iterator<Batch> {
-    private static final int MAX_BATCH_BYTES = 4 << 20;
+/**
+ * Decodes COPY's text, CSV and binary formats. The calling thread only finds the ends of the rows, and DecoderPool parses
+ * chunks of them in parallel. Batches and errors come in the order of the input.
+ */
+public final class CopyReader implements CopyInput {
+    private static final int MAX_CHUNK_BYTES = 1 << 20;
+    private static final int MAX_PENDING_BYTES = 8 << 20;
+    private static final int MAX_PENDING_CHUNK_COUNT = Math.min(2 * DecoderPool.THREAD_COUNT, 32);
 
+    /** With this much input in the spool, reading a chunk waits for the client only if a row is very long. */
+    private static final long MIN_BUFFERED_BYTES = 8 << 20;
+
+    private record PendingChunk(int sizeBytes, CompletableFuture<Batch> batch) {}
+
+    private final InputSpool spool;
     private final InputBuffer input;
-    private final RowParser parser;
-    private final CopyOptions options;
+    private final RowSplitter splitter;
     private final TableMetadata table;
-    private final List<Column> inputColumns;
-    private final PgValueFormat valueFormat;
-    private final List<Evaluator> textCasts;
-    private final long[] lineNumbers = new long[Batch.TARGET_ROW_COUNT];
-
-    /** The size of each input column in the previous batch. */
-    private final int[] previousByteCounts;
-
-    private boolean isHeaderPending;
-    private boolean isFinished;
-    private @Nullable Batch nextBatch;
+    private final Supplier<RowDecoder> decoderFactory;
+    private final Queue<RowDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
+    private final Queue<PendingChunk> chunks = new ArrayDeque<>();
+    private long pendingBytes;
+    private int previousChunkBytes;
+    private CopyOptions.Header pendingHeader;
+    private boolean isInputEnded;
 
     public CopyReader(
-            InputStream source,
+            InputSpool spool,
             CopyOptions options,
             TableMetadata table,
             List<Column> inputColumns,
             EvaluationContext context) {
-        this.options = options;
+        this.spool = spool;
         this.table = table;
-        this.inputColumns = inputColumns;
-        input = new InputBuffer(source);
-        previousByteCounts = new int[inputColumns.size()];
-        parser = options.isBinary()
-                ? new BinaryRowParser(input)
-                : new TextRowParser(
-                        input, options, inputColumns.stream().map(Column::name).toList());
-        valueFormat = new PgValueFormat(context);
-        isHeaderPending = options.header() != CopyOptions.Header.ABSENT;
-        Expression.Column field = new Expression.Column(0, "field", DataType.TEXT);
-        textCasts = inputColumns.stream()
-                .map(column ->
-                        column.type().equals(DataType.TEXT) ? field : new Expression.Cast(field, column.type(), false))
-                .map(cast -> ExpressionCompiler.compileExpression(cast, List.of(field), context))
-                .toList();
+        input = new InputBuffer(spool.openStream());
+        splitter = options.isBinary()
+                ? new BinaryRowSplitter(input, inputColumns.size())
+                : new TextRowSplitter(input, options);
+        decoderFactory = () -> new RowDecoder(options, table, inputColumns, context);
+        pendingHeader = options.header();
+    }
+
+    /** Pending chunks are returned even if the client has stalled, so that a stalled COPY holds none. */
+    @Override
+    public CompletableFuture<?> getReadableFuture() {
+        return chunks.isEmpty() ? spool.getBufferedFuture(MIN_BUFFERED_BYTES) : CompletableFuture.completedFuture(null);
     }
 
     @Override
     public boolean hasNext() {
-        if (nextBatch == null && !isFinished) {
-            nextBatch = readBatch();
+        while (!isInputEnded && (chunks.isEmpty() || canReadAhead())) {
+            try {
+                submitChunk();
+            } catch (NyalaException e) {
+                isInputEnded = true;
+                chunks.add(new PendingChunk(
+                        0,
+                        CompletableFuture.failedFuture(
+                                RowDecoder.addLocation(e, table, "line " + splitter.getLineNumber()))));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
-        return nextBatch != null;
+        return !chunks.isEmpty();
     }
 
     @Override
@@ -86,125 +91,70 @@ public final class CopyReader implements Iterator<Batch> {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        Batch batch = requireNonNull(nextBatch);
-        nextBatch = null;
-        return batch;
+        PendingChunk chunk = chunks.remove();
+        pendingBytes -= chunk.sizeBytes;
+        return Futures.awaitResult(chunk.batch);
     }
 
-    private @Nullable Batch readBatch() {
-        BytesVectorBuilder[] fields = createFields();
+    /** The pending tasks end by themselves within milliseconds. */
+    @Override
+    public void close() {}
+
+    private boolean canReadAhead() {
+        return chunks.size() < MAX_PENDING_CHUNK_COUNT
+                && pendingBytes < MAX_PENDING_BYTES
+                && spool.isBuffered(MIN_BUFFERED_BYTES);
+    }
+
+    /** Also submits the rows before one that cannot be split, since they may have an earlier error. */
+    private void submitChunk() throws IOException {
+        if (pendingHeader != CopyOptions.Header.ABSENT) {
+            readHeader();
+            return;
+        }
+        long[] lineNumbers = new long[Batch.TARGET_ROW_COUNT];
+        BytesVectorBuilder builder = new BytesVectorBuilder(DataType.BYTEA, lineNumbers.length);
+        builder.reserveBytes(previousChunkBytes * 9L / 8);
+        long startByteCount = input.getConsumedByteCount();
         int rowCount = 0;
-        long endByteCount = input.getConsumedByteCount() + MAX_BATCH_BYTES;
         try {
-            isFinished = isHeaderPending && !readHeader();
-            while (!isFinished && rowCount < lineNumbers.length && input.getConsumedByteCount() < endByteCount) {
-                isFinished = !parser.parseRow(fields);
-                lineNumbers[rowCount] = parser.getLineNumber();
-                rowCount += isFinished ? 0 : 1;
+            while (!isInputEnded
+                    && rowCount < lineNumbers.length
+                    && input.getConsumedByteCount() - startByteCount < MAX_CHUNK_BYTES) {
+                isInputEnded = !splitter.splitRow(builder);
+                lineNumbers[rowCount] = splitter.getLineNumber();
+                rowCount += isInputEnded ? 0 : 1;
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } catch (NyalaException e) {
-            throw addLocation(e, "line " + parser.getLineNumber());
-        }
-        if (rowCount == 0) {
-            return null;
-        }
-        Vector[] vectors = new Vector[table.getColumns().size()];
-        for (int index = 0; index < vectors.length; index++) {
-            Column column = table.getColumns().get(index);
-            int inputIndex = inputColumns.indexOf(column);
-            vectors[index] = inputIndex < 0
-                    ? ConstantVector.of(column.type(), null, rowCount)
-                    : decodeColumn(inputIndex, fields[inputIndex].build());
-            checkNotNull(column, vectors[index]);
-        }
-        return new Batch(vectors, rowCount);
-    }
-
-    private boolean readHeader() throws IOException {
-        isHeaderPending = false;
-        if (options.header() == CopyOptions.Header.PRESENT) {
-            return ((TextRowParser) parser).readLine();
-        }
-        BytesVectorBuilder[] names = createFields();
-        boolean hasHeader = parser.parseRow(names);
-        for (int index = 0; hasHeader && index < names.length; index++) {
-            Object name = names[index].build().getValue(DataType.TEXT, 0);
-            if (!inputColumns.get(index).name().equals(name)) {
-                throw RowParser.createFormatError(
-                        "column name mismatch in header line field %d: got \"%s\", expected \"%s\""
-                                .formatted(
-                                        index + 1, name, inputColumns.get(index).name()));
-            }
-        }
-        return hasHeader;
-    }
-
-    private BytesVectorBuilder[] createFields() {
-        BytesVectorBuilder[] fields = new BytesVectorBuilder[inputColumns.size()];
-        for (int index = 0; index < fields.length; index++) {
-            fields[index] = new BytesVectorBuilder(DataType.BYTEA, lineNumbers.length);
-            fields[index].reserveBytes(previousByteCounts[index] * 9L / 8);
-        }
-        return fields;
-    }
-
-    private Vector decodeColumn(int inputIndex, BytesVector fields) {
-        int byteCount = 0;
-        for (int row = 0; row < fields.size(); row++) {
-            byteCount += fields.lengths()[row];
-        }
-        previousByteCounts[inputIndex] = byteCount;
-        if (options.isBinary()) {
-            return decodeEachValue(inputColumns.get(inputIndex), fields);
-        }
-        try { // The builder has stored the fields without gaps.
-            boolean isAscii = Utf8.isAsciiText(fields.data(), 0, byteCount);
-            for (int row = 0; !isAscii && row < fields.size(); row++) {
-                Utf8.checkText(fields.data(), fields.starts()[row], fields.lengths()[row]);
-            }
-            if (!options.allowsRounding()) {
-                ExactText.checkVector(inputColumns.get(inputIndex).type(), fields);
-            }
-            return textCasts.get(inputIndex).evaluateBatch(new Batch(new Vector[] {fields}, fields.size()));
-        } catch (NyalaException e) {
-            // A vectorized cast does not tell which row failed.
-            decodeEachValue(inputColumns.get(inputIndex), fields);
-            throw e;
-        }
-    }
-
-    private Vector decodeEachValue(Column column, BytesVector fields) {
-        VectorBuilder builder = VectorBuilder.create(column.type(), fields.size());
-        for (int row = 0; row < fields.size(); row++) {
-            try {
-                ByteBuffer field = ByteBuffer.wrap(fields.data(), fields.starts()[row], fields.lengths()[row]);
-                builder.appendValue(
-                        fields.isNull(row) ? null : valueFormat.readValue(column.type(), options.isBinary(), field));
-                if (!options.allowsRounding() && !fields.isNull(row)) {
-                    ExactText.parseValue(column.type(), fields.getString(row));
-                }
-            } catch (NyalaException e) {
-                throw addLocation(e, "line " + lineNumbers[row] + ", column " + column.name());
-            }
-        }
-        return builder.build();
-    }
-
-    private void checkNotNull(Column column, Vector values) {
-        for (int row = 0; column.notNull() && row < values.size(); row++) {
-            if (values.isNull(row)) {
-                throw addLocation(TableWriteRunner.createNotNullError(table, column), "line " + lineNumbers[row]);
+        } finally {
+            if (rowCount > 0) {
+                BytesVector rows = builder.build();
+                int sizeBytes = rows.starts()[rowCount - 1] + rows.lengths()[rowCount - 1];
+                previousChunkBytes = Math.min(sizeBytes, MAX_CHUNK_BYTES);
+                pendingBytes += sizeBytes;
+                // A short input gains nothing from another thread.
+                chunks.add(new PendingChunk(
+                        sizeBytes,
+                        CompletableFuture.supplyAsync(
+                                () -> decodeRows(rows, lineNumbers),
+                                isInputEnded ? Runnable::run : DecoderPool.EXECUTOR)));
             }
         }
     }
 
-    private NyalaException addLocation(NyalaException error, String location) {
-        return new NyalaException(
-                        error.getSqlState(),
-                        "%s (COPY %s, %s)".formatted(error.getMessage(), table.getName(), location),
-                        error)
-                .withHint(error.getHint());
+    private void readHeader() throws IOException {
+        BytesVectorBuilder header = new BytesVectorBuilder(DataType.BYTEA, 1);
+        isInputEnded = !splitter.splitRow(header);
+        if (!isInputEnded && pendingHeader == CopyOptions.Header.MATCH) {
+            decoderFactory.get().checkHeader(header.build());
+        }
+        pendingHeader = CopyOptions.Header.ABSENT;
+    }
+
+    private Batch decodeRows(BytesVector rows, long[] lineNumbers) {
+        RowDecoder idleDecoder = idleDecoders.poll();
+        RowDecoder decoder = idleDecoder == null ? decoderFactory.get() : idleDecoder;
+        Batch batch = decoder.decodeRows(rows, lineNumbers);
+        idleDecoders.add(decoder);
+        return batch;
     }
 }

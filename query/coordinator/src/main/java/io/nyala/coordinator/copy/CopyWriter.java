@@ -49,7 +49,7 @@ public final class CopyWriter {
         channel.beginCopyOutput(options.isBinary(), columns.size());
         if (options.isBinary()) {
             // As in PostgreSQL, the file header shares a message with the first row; some clients depend on that.
-            output.writeBytes(BinaryRowParser.SIGNATURE);
+            output.writeBytes(BinaryRowSplitter.SIGNATURE);
             output.writeLong(0);
         } else if (options.header() != CopyOptions.Header.ABSENT) {
             BytesVector[] names = columns.stream()

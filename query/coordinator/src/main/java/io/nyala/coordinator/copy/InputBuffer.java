@@ -24,8 +24,8 @@ final class InputBuffer {
     /** Reads until at least byteCount bytes are unread, and returns false if the input ends first. */
     boolean ensureBytes(int byteCount) throws IOException {
         while (limit - position < byteCount) {
-            if (byteCount > RowParser.MAX_ROW_BYTES) {
-                throw RowParser.createSizeError();
+            if (byteCount > RowSplitter.MAX_ROW_BYTES) {
+                throw RowSplitter.createSizeError();
             }
             if (limit == bytes.length) {
                 byte[] target = position < bytes.length / 2 ? new byte[bytes.length * 2] : bytes;

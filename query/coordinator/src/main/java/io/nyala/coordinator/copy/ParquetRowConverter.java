@@ -108,8 +108,6 @@ final class ParquetRowConverter implements AutoCloseable {
         DataType readType = ColumnReader.canRead(source, column.type()) ? column.type() : source.getType();
         Column readColumn = new Column(column.id(), column.name(), readType, column.notNull());
         int readerIndex = sources.size();
-        sources.add(
-                new WideFileReader.Source(source, () -> new ColumnReader(source, readType, !options.allowsRounding())));
         UnaryOperator<Vector> conversion;
         try {
             conversion = options.allowsRounding()
@@ -118,15 +116,16 @@ final class ParquetRowConverter implements AutoCloseable {
         } catch (NyalaException e) {
             throw ColumnMatcher.addColumnName(column.name(), e);
         }
-        return batch -> {
-            Vector values = batch.getColumn(readerIndex);
-            ValueValidator.validateValues(readColumn, values.toFlat());
-            try {
-                return conversion.apply(values);
-            } catch (NyalaException e) {
-                throw ColumnMatcher.addColumnName(column.name(), e);
-            }
-        };
+        sources.add(new WideFileReader.Source(
+                source, () -> new ColumnReader(source, readType, !options.allowsRounding()), values -> {
+                    ValueValidator.validateValues(readColumn, values.toFlat());
+                    try {
+                        return conversion.apply(values);
+                    } catch (NyalaException e) {
+                        throw ColumnMatcher.addColumnName(column.name(), e);
+                    }
+                }));
+        return batch -> batch.getColumn(readerIndex);
     }
 
     private static Vector checkPathValue(Column column, Vector values, @Nullable Object pathValue) {

@@ -10,7 +10,6 @@ import io.nyala.vector.Batch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Decodes the input of COPY with FORMAT parquet, which is one file, or parquet_tree, which is an UploadStream. A footer
  * is at the end of its file, so each file is first spooled to disk.
  */
-public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable {
+public final class ParquetUploadReader implements CopyInput {
     private final InputStream input;
     private final @Nullable UploadStream tree;
     private final List<Column> columns;
@@ -51,7 +50,8 @@ public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable
         this.context = context;
     }
 
-    /** Returns a future that completes when hasNext will wait no longer for the input, unless a file has no rows. */
+    /** After a file without rows, hasNext may still wait. */
+    @Override
     public CompletableFuture<?> getReadableFuture() {
         if (nextBatch == null && openingFuture == null) {
             ParquetRowConverter current = file;
@@ -89,7 +89,6 @@ public final class ParquetUploadReader implements Iterator<Batch>, AutoCloseable
         return batch;
     }
 
-    /** May be called while another thread is still reading. */
     @Override
     public void close() {
         isClosed = true;

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.copy;
 
 import com.google.protobuf.ByteString;
+import io.nyala.common.Futures;
 import io.nyala.coordinator.spool.SpoolFile;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
@@ -13,15 +14,23 @@ import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every row of a Parquet file within a memory limit. Reading a row group needs a page and a dictionary of each
  * column, often 3 MB. If those do not fit, it is decoded one column at a time into a spool file, and the batches are
- * assembled from there. Only close may be called by another thread.
+ * assembled from there. Otherwise DecoderPool decodes and converts the columns in parallel, one step of a few batches
+ * ahead. Only close may be called by another thread.
  */
 final class WideFileReader implements AutoCloseable {
     /** The usual limit of a page and of a dictionary. */
@@ -32,8 +41,18 @@ final class WideFileReader implements AutoCloseable {
 
     private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
-    /** A column to read. Each reader that the factory creates has its own buffers. */
-    record Source(FileColumn.Supported column, Supplier<ColumnReader> readerFactory) {}
+    private static final long STEP_BYTES = 4 << 20;
+
+    /** Fewer values are decoded by the calling thread. */
+    private static final long MIN_PARALLEL_VALUE_COUNT = 32_768;
+
+    /**
+     * A column to read. Each reader that the factory creates has its own buffers.
+     *
+     * @param conversion applied to each vector, by one thread at a time
+     */
+    record Source(
+            FileColumn.Supported column, Supplier<ColumnReader> readerFactory, UnaryOperator<Vector> conversion) {}
 
     private final ParquetInput input;
     private final Iterator<RowGroup> rowGroups;
@@ -44,7 +63,15 @@ final class WideFileReader implements AutoCloseable {
     private final long[] positions;
 
     private List<ColumnReader> readers = List.of();
-    private @Nullable BatchFileReader directReader;
+    private final Queue<Batch> decodedBatches = new ArrayDeque<>();
+
+    /** For each column, its vectors of the step that is being decoded. Empty after the last step of a row group. */
+    private List<CompletableFuture<List<Vector>>> pendingColumns = List.of();
+
+    private int batchRowCount;
+    private int stepRowCount;
+    private int nextRow;
+    private int endRow;
     private int spooledBatchCount;
 
     WideFileReader(ParquetInput input, List<RowGroup> rowGroups, List<Source> sources, UploadResources resources) {
@@ -59,14 +86,16 @@ final class WideFileReader implements AutoCloseable {
     /** Returns null after the last batch. */
     @Nullable
     Batch readBatch() {
-        while (true) {
-            Batch batch =
-                    spooledBatchCount > 0 ? readSpooledBatch() : directReader == null ? null : directReader.readBatch();
-            if (batch != null || !rowGroups.hasNext()) {
-                return batch;
+        while (decodedBatches.isEmpty() && spooledBatchCount == 0) {
+            if (!pendingColumns.isEmpty()) {
+                finishStep();
+            } else if (rowGroups.hasNext()) {
+                openRowGroup(rowGroups.next());
+            } else {
+                return null;
             }
-            openRowGroup(rowGroups.next());
         }
+        return decodedBatches.isEmpty() ? readSpooledBatch() : decodedBatches.remove();
     }
 
     @Override
@@ -85,18 +114,67 @@ final class WideFileReader implements AutoCloseable {
                 .sum();
         if (bufferBytes <= limitBytes) {
             readers = readers.isEmpty() ? createReaders() : readers;
-            directReader = new BatchFileReader(input, List.of(rowGroup), readers);
+            readers.forEach(reader -> reader.openRowGroup(input, rowGroup, true));
+            batchRowCount = BatchFileReader.computeBatchRowCount(rowGroup, readers);
+            stepRowCount = batchRowCount * Math.clamp(STEP_BYTES / estimateRowBytes(rowGroup) / batchRowCount, 1, 64);
+            nextRow = 0;
+            endRow = rowGroup.rowCount();
+            startStep();
             return;
         }
         readers = List.of();
-        directReader = null;
-        int batchRowCount = BatchFileReader.computeBatchRowCount(rowGroup, createReaders());
+        batchRowCount = BatchFileReader.computeBatchRowCount(rowGroup, createReaders());
         long position = 0;
         for (int index = 0; index < positions.length; index++) {
             positions[index] = position;
-            position = spoolColumn(sources.get(index).readerFactory().get(), rowGroup, batchRowCount, position);
+            position = spoolColumn(sources.get(index).readerFactory().get(), rowGroup, position);
         }
         spooledBatchCount = Math.ceilDiv(rowGroup.rowCount(), batchRowCount);
+    }
+
+    private long estimateRowBytes(RowGroup rowGroup) {
+        return sources.stream()
+                .mapToLong(source -> Long.BYTES
+                        + rowGroup.chunks().get(source.column().chunkIndex()).uncompressedLength()
+                                / rowGroup.rowCount())
+                .sum();
+    }
+
+    private void startStep() {
+        int firstRow = nextRow;
+        int rowCount = Math.min(stepRowCount, endRow - firstRow);
+        nextRow += rowCount;
+        Executor executor =
+                (long) endRow * sources.size() < MIN_PARALLEL_VALUE_COUNT ? Runnable::run : DecoderPool.EXECUTOR;
+        pendingColumns = IntStream.range(0, rowCount == 0 ? 0 : sources.size())
+                .mapToObj(
+                        index -> CompletableFuture.supplyAsync(() -> decodeColumn(index, firstRow, rowCount), executor))
+                .toList();
+    }
+
+    private List<Vector> decodeColumn(int columnIndex, int firstRow, int rowCount) {
+        List<Vector> vectors = new ArrayList<>();
+        for (int offset = 0; offset < rowCount; offset += batchRowCount) {
+            int count = Math.min(batchRowCount, rowCount - offset);
+            Vector values = readers.get(columnIndex).readRows(firstRow + offset, RowRanges.getSequence(count), count);
+            vectors.add(sources.get(columnIndex).conversion().apply(values));
+        }
+        return vectors;
+    }
+
+    private void finishStep() {
+        List<List<Vector>> columns =
+                pendingColumns.stream().map(Futures::awaitResult).toList();
+        for (int index = 0; index < columns.getFirst().size(); index++) {
+            int batchIndex = index;
+            Vector[] vectors =
+                    columns.stream().map(column -> column.get(batchIndex)).toArray(Vector[]::new);
+            decodedBatches.add(new Batch(vectors, vectors[0].size()));
+        }
+        startStep();
+        if (pendingColumns.isEmpty() && rowGroups.hasNext()) {
+            openRowGroup(rowGroups.next());
+        }
     }
 
     private List<ColumnReader> createReaders() {
@@ -104,7 +182,7 @@ final class WideFileReader implements AutoCloseable {
     }
 
     /** Returns the position after the column. */
-    private long spoolColumn(ColumnReader reader, RowGroup rowGroup, int batchRowCount, long startPosition) {
+    private long spoolColumn(ColumnReader reader, RowGroup rowGroup, long startPosition) {
         reader.openRowGroup(input, rowGroup, true);
         ByteArrayOutputStream buffer = new ByteArrayOutputStream();
         long position = startPosition;
@@ -130,9 +208,11 @@ final class WideFileReader implements AutoCloseable {
         spooledBatchCount--;
         Vector[] vectors = new Vector[positions.length];
         for (int index = 0; index < vectors.length; index++) {
-            vectors[index] = BatchCodec.decodeBatch(
-                            readBytes(index, readBytes(index, Integer.BYTES).getInt()))
-                    .getColumn(0);
+            ByteBuffer encoded =
+                    readBytes(index, readBytes(index, Integer.BYTES).getInt());
+            vectors[index] = sources.get(index)
+                    .conversion()
+                    .apply(BatchCodec.decodeBatch(encoded).getColumn(0));
         }
         return new Batch(vectors, vectors[0].size());
     }

@@ -52,8 +52,10 @@ final class DecimalSpellings {
         maxScale = Math.max(maxScale, other.maxScale);
         hasPaddedFraction |= other.hasPaddedFraction;
         hasTwoSpellings |= other.hasTwoSpellings;
-        for (Long2IntMap.Entry entry : other.scalesByValue.long2IntEntrySet()) {
-            rememberScale(entry.getLongKey(), entry.getIntValue(), isSameFile);
+        if (!isFull()) {
+            other.scalesByValue
+                    .long2IntEntrySet()
+                    .forEach(entry -> rememberScale(entry.getLongKey(), entry.getIntValue(), isSameFile));
         }
     }
 

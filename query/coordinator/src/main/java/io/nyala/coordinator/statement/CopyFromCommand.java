@@ -87,7 +87,7 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
                 context,
                 writer,
                 beginInput(context, true, columns.size()),
-                input -> new ParquetUploadReader(input, options, columns, resources, evaluationContext),
+                input -> new ParquetUploadReader(input.openStream(), options, columns, resources, evaluationContext),
                 PARQUET_BYTES_PER_VALUE * columns.size())) {
             WriteResult result = write.writeInput();
             warnings.sendWarnings(context.getSession());

@@ -1,7 +1,7 @@
 package io.nyala.coordinator.statement;
 
 import io.nyala.common.Futures;
-import io.nyala.coordinator.copy.ParquetUploadReader;
+import io.nyala.coordinator.copy.CopyInput;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.spool.InputSpool;
@@ -10,7 +10,6 @@ import io.nyala.metadata.NewFile;
 import io.nyala.metadata.WriteStatistics;
 import io.nyala.vector.Batch;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -32,18 +31,17 @@ import java.util.stream.Stream;
 final class CopyWrite implements AutoCloseable {
     static final long SPOOL_BYTES = 64 << 20;
 
-    /** A write continues while this much input arrives within STALL_TIMEOUT. It exceeds the input of one batch. */
-    private static final long MIN_BUFFERED_BYTES = 8 << 20;
-
+    /** A write continues while its next batch becomes readable within this time. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
     private static final double MIN_STREAMED_ROW_COUNT = 1e6;
 
     private final StatementContext context;
     private final TableWriteRunner writer;
     private final InputSpool spool;
-    private final Function<InputStream, Iterator<Batch>> readerFactory;
+    private final Function<InputSpool, CopyInput> readerFactory;
     private final double rowBytes;
-    private final Queue<Iterator<Batch>> readers = new ConcurrentLinkedQueue<>();
+    private final Queue<CopyInput> readers = new ConcurrentLinkedQueue<>();
     private volatile boolean isReaderExhausted;
 
     /** @param rowBytes the estimated input size of one row */
@@ -51,7 +49,7 @@ final class CopyWrite implements AutoCloseable {
             StatementContext context,
             TableWriteRunner writer,
             InputSpool spool,
-            Function<InputStream, Iterator<Batch>> readerFactory,
+            Function<InputSpool, CopyInput> readerFactory,
             double rowBytes) {
         this.context = context;
         this.writer = writer;
@@ -66,11 +64,11 @@ final class CopyWrite implements AutoCloseable {
         if (sizeBytes.isPresent()) {
             return runWrite(this::openReader, (double) sizeBytes.getAsLong() / rowBytes, true);
         }
-        Iterator<Batch> reader = openReader();
+        CopyInput reader = openReader();
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;
         while (!isReaderExhausted) {
-            context.awaitResult(getReadableFuture(reader));
+            context.awaitResult(reader.getReadableFuture());
             context.awaitResult(spool.getBufferedFuture(SPOOL_BYTES));
             WriteResult result = runWrite(
                     () -> readUntilStall(reader), Math.max(MIN_STREAMED_ROW_COUNT, SPOOL_BYTES / rowBytes), false);
@@ -95,37 +93,28 @@ final class CopyWrite implements AutoCloseable {
     }
 
     /** Closes the reader of the previous attempt. */
-    private Iterator<Batch> openReader() {
+    private CopyInput openReader() {
         closeReaders();
-        Iterator<Batch> reader = readerFactory.apply(spool.openStream());
+        CopyInput reader = readerFactory.apply(spool);
         readers.add(reader);
         return reader;
     }
 
     private void closeReaders() {
-        for (Iterator<Batch> reader = readers.poll(); reader != null; reader = readers.poll()) {
-            if (reader instanceof ParquetUploadReader upload) {
-                upload.close();
-            }
+        for (CopyInput reader = readers.poll(); reader != null; reader = readers.poll()) {
+            reader.close();
         }
     }
 
-    /** Returns a future that completes when reader can return its next batch without waiting for the client. */
-    private CompletableFuture<?> getReadableFuture(Iterator<Batch> reader) {
-        return reader instanceof ParquetUploadReader upload
-                ? upload.getReadableFuture()
-                : spool.getBufferedFuture(MIN_BUFFERED_BYTES);
-    }
-
-    private Iterator<Batch> readUntilStall(Iterator<Batch> reader) {
+    private Iterator<Batch> readUntilStall(CopyInput reader) {
         return Stream.generate(() -> pollBatch(reader))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::orElseThrow)
                 .iterator();
     }
 
-    private Optional<Batch> pollBatch(Iterator<Batch> reader) {
-        CompletableFuture<Boolean> isReadable = getReadableFuture(reader).thenApply(_ -> true);
+    private Optional<Batch> pollBatch(CopyInput reader) {
+        CompletableFuture<Boolean> isReadable = reader.getReadableFuture().thenApply(_ -> true);
         if (!Futures.awaitResult(
                 isReadable.completeOnTimeout(false, STALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
             return Optional.empty();

@@ -6,9 +6,11 @@ import io.nyala.coordinator.inference.TableInference;
 import io.nyala.coordinator.inference.TextTypeInference;
 import io.nyala.storage.external.ColumnCoverage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads a whole CSV file to find the types of its columns. */
 record CsvInference(CsvOptions options, ColumnCoverage coverage, TableInference table) {
@@ -20,21 +22,38 @@ record CsvInference(CsvOptions options, ColumnCoverage coverage, TableInference 
                         .withHint("Use --header or --no-header.");
             }
         }
-        List<String> names = layout.names();
-        List<TextTypeInference> inferences = names.stream()
+        List<TextTypeInference> inferences = createInferences(layout);
+        try (Stream<CsvChunks.Chunk> chunks =
+                CsvChunks.streamChunks(file, Files.newInputStream(file.path()), layout.delimiter(), options)) {
+            chunks.gather(CsvChunks.parseInParallel(chunk -> inferChunk(layout, chunk)))
+                    .forEachOrdered(results -> IntStream.range(0, results.size())
+                            .forEach(index -> inferences.get(index).mergeInference(results.get(index), true)));
+        }
+        table.addTextColumns(layout.names(), inferences);
+    }
+
+    private List<TextTypeInference> createInferences(CsvLayout layout) {
+        return layout.names().stream()
                 .map(_ -> new TextTypeInference(options.getNotation()))
                 .toList();
+    }
+
+    private List<TextTypeInference> inferChunk(CsvLayout layout, CsvChunks.Chunk chunk) {
+        List<String> names = layout.names();
+        List<TextTypeInference> inferences = createInferences(layout);
         int[] fieldIndexes = IntStream.range(0, names.size())
                 .filter(index -> !coverage.isListed(names.get(index)))
                 .toArray();
-        try (CsvRecords records = layout.openRecords(file, Files.newInputStream(file.path()), options)) {
+        try (CsvRecords records = new CsvRecords(chunk, layout.delimiter())) {
             for (Row row = records.readRow(); row != null; row = records.readRow()) {
                 if (layout.acceptRow(row, options)) {
                     addFields(row, fieldIndexes, names, inferences);
                 }
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        table.addTextColumns(names, inferences);
+        return inferences;
     }
 
     private static void addFields(Row row, int[] fieldIndexes, List<String> names, List<TextTypeInference> inferences) {

@@ -6,7 +6,6 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
 import io.nyala.storage.external.ColumnMatcher;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,11 +71,6 @@ record CsvLayout(char delimiter, long headerLine, List<String> names, boolean is
         return new CsvLayout(sample.delimiter, header.lineNumber(), names, options.trimsSpaces || isPadded(header));
     }
 
-    /** Takes over content. */
-    CsvRecords openRecords(InputFile file, InputStream content, CsvOptions options) throws IOException {
-        return new CsvRecords(file, content, delimiter, options);
-    }
-
     /**
      * Returns whether row is data, and then has a field for each name. An empty record with as many fields as the header
      * is a row of NULL values. Empty fields past the last name, as spreadsheets write them, are allowed.
@@ -105,7 +99,10 @@ record CsvLayout(char delimiter, long headerLine, List<String> names, boolean is
         NyalaException firstError = null;
         for (char delimiter : options.delimiter == null ? DELIMITERS : List.of(options.delimiter)) {
             List<Row> rows = new ArrayList<>();
-            try (CsvRecords records = new CsvRecords(file, Files.newInputStream(file.path()), delimiter, options)) {
+            try (CsvRecords records = new CsvRecords(
+                    CsvChunks.openText(file, Files.newInputStream(file.path()), options),
+                    delimiter,
+                    options.getFirstLineNumber())) {
                 for (Row row = records.readRow();
                         row != null && rows.size() < SAMPLE_ROW_COUNT;
                         row = records.readRow()) {

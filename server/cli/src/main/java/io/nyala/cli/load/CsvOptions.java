@@ -75,6 +75,10 @@ final class CsvOptions {
         return new TextNotation(nullMarkers, hasDecimalComma, dateOrder);
     }
 
+    long getFirstLineNumber() {
+        return Math.max(0, skippedLineCount) + 1L;
+    }
+
     Charset getEncoding() {
         return Objects.requireNonNullElse(encoding, StandardCharsets.UTF_8);
     }

@@ -1,37 +1,26 @@
 package io.nyala.cli.load;
 
-import com.github.luben.zstd.ZstdInputStream;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
-import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** The records of a CSV file after the skipped lines, with their line numbers. */
+/** The records of a CSV text, with their line numbers. */
 final class CsvRecords implements Closeable {
     /** Stands for bytes that the encoding does not allow. No text may contain it. */
     static final char INVALID_CHARACTER = 0;
-
-    private static final int BUFFER_BYTES = 64 * 1024;
 
     /** @param lineNumber of the record's first line, from 1 */
     record Row(long lineNumber, String[] fields, boolean[] isQuoted) {
@@ -53,25 +42,17 @@ final class CsvRecords implements Closeable {
         }
     }
 
-    private final RowHandler handler = new RowHandler();
+    private final RowHandler handler;
     private final CsvReader<Row> reader;
     private final Iterator<Row> rows;
 
-    /** Takes over content. */
-    CsvRecords(InputFile file, InputStream content, char delimiter, CsvOptions options) throws IOException {
-        BOMInputStream bytes = BOMInputStream.builder()
-                .setInputStream(decompressContent(file.name(), content))
-                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-                .get();
-        Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : options.getEncoding();
-        CharsetDecoder decoder = charset.newDecoder()
-                .onMalformedInput(CodingErrorAction.REPLACE)
-                .onUnmappableCharacter(CodingErrorAction.REPLACE)
-                .replaceWith(String.valueOf(INVALID_CHARACTER));
-        BufferedReader text = new BufferedReader(new InputStreamReader(bytes, decoder));
-        for (int count = 0; count < options.skippedLineCount && text.readLine() != null; count++) {
-            handler.skippedLineCount++;
-        }
+    CsvRecords(CsvChunks.Chunk chunk, char delimiter) {
+        this(Reader.of(chunk.text()), delimiter, chunk.firstLineNumber());
+    }
+
+    /** Takes over text, which starts at line firstLineNumber of its file. */
+    CsvRecords(Reader text, char delimiter, long firstLineNumber) {
+        handler = new RowHandler(firstLineNumber);
         reader = CsvReader.builder()
                 .fieldSeparator(delimiter)
                 .trimWhitespacesAroundQuotes(true)
@@ -111,22 +92,19 @@ final class CsvRecords implements Closeable {
         reader.close();
     }
 
-    private static InputStream decompressContent(String fileName, InputStream content) throws IOException {
-        if (fileName.endsWith(".zst")) {
-            return new ZstdInputStream(content);
-        }
-        return fileName.endsWith(".gz") ? new GZIPInputStream(content, BUFFER_BYTES) : content;
-    }
-
     private static final class RowHandler extends AbstractBaseCsvCallbackHandler<Row> {
         private final List<String> fields = new ArrayList<>();
         private boolean[] quotedFlags = new boolean[16];
-        private long skippedLineCount;
+        private final long firstLineNumber;
         private long lineNumber;
+
+        RowHandler(long firstLineNumber) {
+            this.firstLineNumber = firstLineNumber;
+        }
 
         @Override
         protected void handleBegin(long startingLineNumber) {
-            lineNumber = skippedLineCount + startingLineNumber;
+            lineNumber = firstLineNumber + startingLineNumber - 1;
             fields.clear();
         }
 

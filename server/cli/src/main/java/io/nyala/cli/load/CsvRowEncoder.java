@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the records of one CSV file into lines of COPY's text format. Thread-safe. */
+/** Turns the records of one CSV file into lines of COPY's text format, with all columns of the table. Thread-safe. */
 final class CsvRowEncoder {
     /**
      * @param fieldIndex -1 if the column has directoryText in every row
@@ -45,23 +45,18 @@ final class CsvRowEncoder {
         Map<Column, Integer> indexes = ColumnMatcher.matchNames(layout.names(), table.columns());
         table.coverage().checkInputNames(layout.names(), indexes.values());
         for (Column column : table.columns()) {
-            if (indexes.containsKey(column) || directoryTexts.containsKey(column)) {
-                TypeKind kind = column.type().kind();
-                sources.add(new Source(
-                        column,
-                        indexes.getOrDefault(column, -1),
-                        kind.isCharacter() || kind == TypeKind.BYTEA,
-                        directoryTexts.containsKey(column),
-                        (String) directoryTexts.get(column)));
-            }
+            TypeKind kind = column.type().kind();
+            sources.add(new Source(
+                    column,
+                    indexes.getOrDefault(column, -1),
+                    kind.isCharacter() || kind == TypeKind.BYTEA,
+                    directoryTexts.containsKey(column),
+                    (String) directoryTexts.get(column)));
         }
-        table.coverage().reportMissingColumns(table.columns(), getColumns()::contains);
+        table.coverage()
+                .reportMissingColumns(
+                        table.columns(), column -> indexes.containsKey(column) || directoryTexts.containsKey(column));
         hasTypedField = sources.stream().anyMatch(source -> source.fieldIndex >= 0 && !source.isText);
-    }
-
-    /** Returns the columns of a line, in order. */
-    List<Column> getColumns() {
-        return sources.stream().map(Source::column).toList();
     }
 
     void appendRow(OutputBuffer text, Row row) {

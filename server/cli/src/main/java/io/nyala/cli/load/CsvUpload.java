@@ -4,102 +4,143 @@ import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.OutputBuffer;
-import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Column;
+import io.nyala.storage.StorageErrors;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.postgresql.util.PSQLException;
 
-/** Sends one CSV file as COPY text, one line per record, and translates the line numbers of errors back. */
+/**
+ * Sends CSV files as the text of one COPY, with one line per record, and translates the line numbers of errors back.
+ * Chunks of the files are converted in parallel.
+ */
 final class CsvUpload {
-    private static final int FLUSH_BYTES = 32 * 1024;
     private static final Pattern SERVER_LINE = Pattern.compile("COPY .*?, line (\\d+)");
 
-    private final InputFile file;
+    private record OpenFile(InputFile file, CsvLayout layout, CsvRowEncoder encoder) {}
+
+    private record Task(OpenFile source, CsvChunks.Chunk chunk) {}
+
+    /** The record at rowIndex of a chunk starts in fileLine, and each following one in the next line. */
+    private record LineRun(InputFile file, int rowIndex, long fileLine) {}
+
+    private record EncodedChunk(OutputBuffer text, int rowCount, List<LineRun> lineRuns) {}
+
     private final TargetTable table;
     private final CsvOptions options;
-    private final CsvLayout layout;
-    private final CsvRowEncoder encoder;
+    private final ProgressBar progress;
 
-    /** From each of these lines of the COPY data on, the file's line number is greater by the value. */
-    private final NavigableMap<Long, Long> lineOffsets = new TreeMap<>();
+    /** By the line of the COPY data at which the run starts. */
+    private final NavigableMap<Long, LineRun> lineRuns = new TreeMap<>();
 
-    CsvUpload(InputFile file, TargetTable table, CsvOptions options) throws IOException {
-        this.file = file;
+    private long nextCopyLine = 1;
+
+    CsvUpload(TargetTable table, CsvOptions options, ProgressBar progress) {
         this.table = table;
         this.options = options;
-        Map<Column, Object> directoryTexts = table.getDirectoryTexts(file, options);
-        List<Column> fieldColumns = table.columns().stream()
-                .filter(column -> !options.hasNoHeader || !directoryTexts.containsKey(column))
-                .toList();
-        layout = CsvLayout.detectLayout(file, fieldColumns, options);
-        encoder = new CsvRowEncoder(layout, table, directoryTexts, options);
+        this.progress = progress;
     }
 
     /** Returns the number of rows. */
-    long sendRows(Connection connection, ProgressBar progress) throws IOException, SQLException {
-        String columnList = encoder.getColumns().stream()
-                .map(column -> SqlQuoting.quoteIdentifier(column.name()))
-                .collect(Collectors.joining(", "));
-        try (CsvRecords records = layout.openRecords(file, progress.openFile(file.path()), options)) {
+    long sendFiles(Connection connection, List<InputFile> files) throws IOException, SQLException {
+        String sql = "COPY %s FROM STDIN (ALLOW_ROUNDING %b)".formatted(table.sqlName(), table.allowsRounding());
+        try {
             return CopyStream.copyData(
                     connection,
-                    "COPY %s (%s) FROM STDIN (ALLOW_ROUNDING %b)"
-                            .formatted(table.sqlName(), columnList, table.allowsRounding()),
-                    output -> writeRows(records, output));
+                    sql,
+                    output -> files.stream()
+                            .flatMap(this::streamTasks)
+                            .gather(CsvChunks.parseInParallel(this::encodeChunk))
+                            .forEachOrdered(chunk -> sendChunk(chunk, output)));
         } catch (PSQLException e) {
             throw translateError(CopyStream.unwrapServerError(e));
         }
     }
 
-    private void writeRows(CsvRecords records, OutputStream output) throws IOException {
-        OutputBuffer text = new OutputBuffer();
-        long copyLine = 0;
-        long offset = -1;
-        for (Row row = records.readRow(); row != null; row = records.readRow()) {
-            if (!layout.acceptRow(row, options)) {
-                continue;
-            } else if (row.isEmpty()) {
-                table.coverage()
-                        .warningSink()
-                        .accept("a record with only empty fields is loaded as a row; see --skip-empty-rows");
-            }
-            if (row.lineNumber() - ++copyLine != offset) {
-                offset = row.lineNumber() - copyLine;
-                lineOffsets.put(copyLine, offset);
-            }
-            encoder.appendRow(text, row);
-            if (text.getLength() >= FLUSH_BYTES) {
-                output.write(text.getArray(), 0, text.getLength());
-                text.setLength(0);
-            }
+    private Stream<Task> streamTasks(InputFile file) {
+        try {
+            Map<Column, Object> directoryTexts = table.getDirectoryTexts(file, options);
+            List<Column> fieldColumns = table.columns().stream()
+                    .filter(column -> !options.hasNoHeader || !directoryTexts.containsKey(column))
+                    .toList();
+            CsvLayout layout = CsvLayout.detectLayout(file, fieldColumns, options);
+            OpenFile source = new OpenFile(file, layout, new CsvRowEncoder(layout, table, directoryTexts, options));
+            return CsvChunks.streamChunks(file, progress.openFile(file.path()), layout.delimiter(), options)
+                    .map(chunk -> new Task(source, chunk));
+        } catch (IOException | NyalaException e) {
+            throw StorageErrors.addFileName(file.name(), e);
         }
-        output.write(text.getArray(), 0, text.getLength());
     }
 
+    private EncodedChunk encodeChunk(Task task) {
+        OpenFile source = task.source;
+        OutputBuffer text = new OutputBuffer();
+        text.reserveBytes(task.chunk.text().length() * 9 / 8);
+        List<LineRun> runs = new ArrayList<>();
+        int rowCount = 0;
+        long expectedLine = 0;
+        try (CsvRecords records = new CsvRecords(task.chunk, source.layout.delimiter())) {
+            for (Row row = records.readRow(); row != null; row = records.readRow()) {
+                if (!source.layout.acceptRow(row, options)) {
+                    continue;
+                } else if (row.isEmpty()) {
+                    table.coverage()
+                            .warningSink()
+                            .accept("a record with only empty fields is loaded as a row; see --skip-empty-rows");
+                }
+                if (row.lineNumber() != expectedLine) {
+                    runs.add(new LineRun(source.file, rowCount, row.lineNumber()));
+                }
+                expectedLine = row.lineNumber() + 1;
+                source.encoder.appendRow(text, row);
+                rowCount++;
+            }
+        } catch (IOException | NyalaException e) {
+            throw StorageErrors.addFileName(source.file.name(), e);
+        }
+        return new EncodedChunk(text, rowCount, runs);
+    }
+
+    private void sendChunk(EncodedChunk chunk, OutputStream output) {
+        chunk.lineRuns.forEach(run -> lineRuns.put(nextCopyLine + run.rowIndex, run));
+        nextCopyLine += chunk.rowCount;
+        try {
+            output.write(chunk.text.getArray(), 0, chunk.text.getLength());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The position is the last match, since the message may quote a value before it. */
     private NyalaException translateError(NyalaException error) {
-        Matcher position = SERVER_LINE.matcher(error.getMessage());
-        Map.Entry<Long, Long> offset = position.find() ? lineOffsets.floorEntry(Long.valueOf(position.group(1))) : null;
-        if (offset == null) {
+        String message = error.getMessage();
+        Matcher position = SERVER_LINE.matcher(message);
+        if (!position.find(Math.max(0, message.lastIndexOf("(COPY ")))) {
+            return error;
+        }
+        long copyLine = Long.parseLong(position.group(1));
+        Map.Entry<Long, LineRun> run = lineRuns.floorEntry(copyLine);
+        if (run == null) {
             return error;
         }
         SqlState state = error.getSqlState();
-        return new NyalaException(
-                        state,
-                        position.replaceFirst("line " + (Long.parseLong(position.group(1)) + offset.getValue())),
-                        error)
-                .withHint(
-                        state == SqlState.INVALID_TEXT_REPRESENTATION
-                                ? "--decimal-comma reads numbers such as 1,5, and --null names a marker of missing values."
-                                : error.getHint());
+        String translated = message.substring(0, position.start()) + "line "
+                + (run.getValue().fileLine + copyLine - run.getKey()) + message.substring(position.end());
+        String hint = state == SqlState.INVALID_TEXT_REPRESENTATION
+                ? "--decimal-comma reads numbers such as 1,5, and --null names a marker of missing values."
+                : error.getHint();
+        return StorageErrors.addFileName(
+                run.getValue().file.name(), new NyalaException(state, translated, error).withHint(hint));
     }
 }

@@ -198,16 +198,12 @@ public final class LoadCommand implements Callable<Integer> {
                 progressOutput, files.stream().mapToLong(InputFile::sizeBytes).sum())) {
             long rowCount =
                     parquetFiles.isEmpty() ? 0 : sendParquetFiles(connection, table, parquetFiles, entries, progress);
-            for (InputFile file : files) {
-                try {
-                    rowCount += file.parquetSchema() != null
+            List<InputFile> csvFiles =
+                    files.stream().filter(file -> file.parquetSchema() == null).toList();
+            return rowCount
+                    + (csvFiles.isEmpty()
                             ? 0
-                            : new CsvUpload(file, table, csvOptions).sendRows(connection, progress);
-                } catch (IOException | NyalaException e) {
-                    throw StorageErrors.addFileName(file.name(), e);
-                }
-            }
-            return rowCount;
+                            : new CsvUpload(table, csvOptions, progress).sendFiles(connection, csvFiles));
         }
     }
 

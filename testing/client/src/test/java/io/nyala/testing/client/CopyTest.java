@@ -100,6 +100,21 @@ class CopyTest extends ClientTestBase {
     }
 
     @Test
+    void reportsTheFirstErrorOfChunksThatAreParsedInParallel() throws Exception {
+        execute("CREATE TABLE t (n int, note text)");
+        String rows = "1,\"two\nlines, \"\"quoted\"\"\"\r\n".repeat(30_000);
+        String sql = "COPY t FROM STDIN (FORMAT csv, HEADER MATCH)";
+
+        assertThatThrownBy(() -> copyIn(sql, "n,note\n" + rows + "x,a\n" + rows + "2\n" + rows + "3,\"open"))
+                .hasMessageContaining("line 60002, column n");
+        assertThatThrownBy(() -> copyIn(sql, "n,note\n" + rows + "3,\"open"))
+                .hasMessageContaining("unterminated CSV quoted field (COPY t, line 60002)");
+        copyIn(sql, "n,note\n" + rows + "\\.\n" + rows);
+
+        assertThat(query("SELECT note, sum(n) FROM t GROUP BY 1")).containsExactly("two\nlines, \"quoted\"|30000");
+    }
+
+    @Test
     void abortedLoadStoresNothing() throws SQLException {
         execute("CREATE TABLE t (n int)");
         org.postgresql.copy.CopyIn copy =

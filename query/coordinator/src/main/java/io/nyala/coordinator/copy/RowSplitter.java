@@ -5,12 +5,12 @@ import io.nyala.common.SqlState;
 import io.nyala.vector.BytesVectorBuilder;
 import java.io.IOException;
 
-/** Splits the input of COPY into rows of undecoded fields. */
-interface RowParser {
+/** Splits the input of COPY into rows. */
+interface RowSplitter {
     int MAX_ROW_BYTES = 64 << 20;
 
-    /** Appends one field to each of fields, or returns false at the end of the input. */
-    boolean parseRow(BytesVectorBuilder[] fields) throws IOException;
+    /** Appends the bytes of the next row to rows, or returns false at the end of the input. */
+    boolean splitRow(BytesVectorBuilder rows) throws IOException;
 
     /** Returns the 1-based line, or the row number in binary format, at which the last row or error began. */
     long getLineNumber();

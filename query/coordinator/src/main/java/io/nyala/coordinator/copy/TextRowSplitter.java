@@ -1,0 +1,107 @@
+package io.nyala.coordinator.copy;
+
+import io.nyala.parquet.encoding.LittleEndian;
+import io.nyala.vector.BytesVectorBuilder;
+import java.io.IOException;
+
+/** Finds the rows of COPY's text and CSV formats. A row is stored without its line break. */
+final class TextRowSplitter implements RowSplitter {
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+
+    private final InputBuffer input;
+    private final boolean isCsv;
+    private final byte quote;
+    private final byte escape;
+    private long lineNumber;
+    private long nextLineNumber = 1;
+
+    TextRowSplitter(InputBuffer input, CopyOptions options) {
+        this.input = input;
+        isCsv = options.format() == CopyOptions.Format.CSV;
+        quote = options.quote();
+        escape = options.escape();
+    }
+
+    @Override
+    public boolean splitRow(BytesVectorBuilder rows) throws IOException {
+        lineNumber = nextLineNumber++;
+        if (!input.ensureBytes(1)) {
+            return false;
+        }
+        int length = findLineLength();
+        int terminatorLength = input.ensureBytes(length + 1) ? 1 : 0;
+        if (terminatorLength == 1
+                && input.bytes[input.position + length] == '\r'
+                && input.ensureBytes(length + 2)
+                && input.bytes[input.position + length + 1] == '\n') {
+            terminatorLength = 2;
+        }
+        int start = input.position;
+        input.position += length + terminatorLength;
+        if (length == 2 && input.bytes[start] == '\\' && input.bytes[start + 1] == '.') {
+            input.skipRemainingBytes();
+            return false;
+        }
+        rows.appendBytes(input.bytes, start, length);
+        return true;
+    }
+
+    @Override
+    public long getLineNumber() {
+        return lineNumber;
+    }
+
+    /** Returns the distance to the first line break that is neither quoted nor escaped, or to the end of the input. */
+    private int findLineLength() throws IOException {
+        boolean isQuoted = false;
+        boolean isEscaped = false;
+        int length = 0;
+        while (input.ensureBytes(length + 1)) {
+            byte[] bytes = input.bytes;
+            int start = input.position;
+            for (int index = start + length; index < input.limit; index++) {
+                index = isEscaped ? index : skipOrdinaryBytes(bytes, index, input.limit);
+                byte character = bytes[index];
+                if (character == '\n' || character == '\r') {
+                    if (!isQuoted && !isEscaped) {
+                        return index - start;
+                    }
+                    nextLineNumber += character == '\n' ? 1 : 0;
+                    isEscaped = false;
+                } else if (isEscaped) {
+                    isEscaped = false;
+                } else if (isCsv && character == quote) {
+                    isQuoted = !isQuoted;
+                } else if (character == escape) {
+                    isEscaped = isQuoted || !isCsv;
+                }
+            }
+            length = input.limit - start;
+        }
+        if (isQuoted) {
+            throw RowSplitter.createFormatError("unterminated CSV quoted field");
+        }
+        return length;
+    }
+
+    /** Returns an index below limit, with no line break, quote or escape between start and it. Tests 8 bytes at a time. */
+    private int skipOrdinaryBytes(byte[] bytes, int start, int limit) {
+        int index = start;
+        for (; index + Long.BYTES < limit; index += Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, index);
+            long matches =
+                    markBytes(word, '\n') | markBytes(word, '\r') | markBytes(word, quote) | markBytes(word, escape);
+            if (matches != 0) {
+                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+            }
+        }
+        return index;
+    }
+
+    /** Sets the high bit of the lowest byte of word that equals character, and of no lower byte. */
+    private static long markBytes(long word, int character) {
+        long difference = word ^ (LOW_BITS * character);
+        return (difference - LOW_BITS) & ~difference & HIGH_BITS;
+    }
+}

@@ -1,0 +1,179 @@
+package io.nyala.cli.load;
+
+import com.github.luben.zstd.ZstdInputStream;
+import io.nyala.storage.StorageErrors;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Gatherer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts the text of a CSV file at record boundaries, so that the chunks can be parsed in parallel. A cut inside a quoted
+ * field could not go unnoticed: the parser would refuse the chunk before it, whose last quote is not closed.
+ */
+final class CsvChunks {
+    private static final int CHUNK_LENGTH = 256 * 1024;
+    private static final int BUFFER_BYTES = 64 * 1024;
+    private static final int MAX_PARALLEL_CHUNK_COUNT = 24;
+
+    /** The parser refuses a record long before this length. */
+    private static final int MAX_CHUNK_LENGTH = 128 << 20;
+
+    /** @param firstLineNumber from 1 */
+    record Chunk(String text, long firstLineNumber) {}
+
+    private final Reader reader;
+    private final char delimiter;
+    private final char[] buffer;
+    private String remainder = "";
+    private long nextLineNumber;
+    private boolean isEnded;
+
+    /** @param reader positioned at the start of line firstLineNumber */
+    CsvChunks(Reader reader, char delimiter, long firstLineNumber, int chunkLength) {
+        this.reader = reader;
+        this.delimiter = delimiter;
+        nextLineNumber = firstLineNumber;
+        buffer = new char[chunkLength];
+    }
+
+    /** Takes over content, and returns its text after the skipped lines. Invalid bytes become INVALID_CHARACTER. */
+    static Reader openText(InputFile file, InputStream content, CsvOptions options) throws IOException {
+        BOMInputStream bytes = BOMInputStream.builder()
+                .setInputStream(decompressContent(file.name(), content))
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : options.getEncoding();
+        CharsetDecoder decoder = charset.newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith(String.valueOf(CsvRecords.INVALID_CHARACTER));
+        BufferedReader text = new BufferedReader(new InputStreamReader(bytes, decoder));
+        int lineCount = 0;
+        while (lineCount < options.skippedLineCount && text.readLine() != null) {
+            lineCount++;
+        }
+        return text;
+    }
+
+    /** Takes over content, which closing the result closes. */
+    static Stream<Chunk> streamChunks(InputFile file, InputStream content, char delimiter, CsvOptions options)
+            throws IOException {
+        Reader text = openText(file, content, options);
+        int chunkLength = Math.clamp(8 * file.sizeBytes(), 1, CHUNK_LENGTH);
+        CsvChunks chunks = new CsvChunks(text, delimiter, options.getFirstLineNumber(), chunkLength);
+        return Stream.generate(() -> {
+                    try {
+                        return chunks.readChunk();
+                    } catch (IOException e) {
+                        throw StorageErrors.addFileName(file.name(), e);
+                    }
+                })
+                .takeWhile(Objects::nonNull)
+                .onClose(() -> IOUtils.closeQuietly(text));
+    }
+
+    /** Applies parser to a bounded number of items at a time, and keeps their order. */
+    static <T, R> Gatherer<T, ?, R> parseInParallel(Function<T, R> parser) {
+        return Gatherers.mapConcurrent(
+                Math.min(Runtime.getRuntime().availableProcessors() + 1, MAX_PARALLEL_CHUNK_COUNT), parser);
+    }
+
+    /** Returns null at the end of the text. */
+    @Nullable
+    Chunk readChunk() throws IOException {
+        String text = remainder;
+        int end = 0;
+        while (end == 0 && !isEnded) {
+            // Doubling the text keeps the repeated search in a very long record linear.
+            char[] target = text.length() > buffer.length ? new char[text.length()] : buffer;
+            int length = IOUtils.read(reader, target);
+            isEnded = length < target.length;
+            text = text.concat(new String(target, 0, length));
+            end = isEnded || text.length() > MAX_CHUNK_LENGTH ? text.length() : findLastBoundary(text);
+        }
+        remainder = text.substring(end);
+        if (end == 0) {
+            return null;
+        }
+        Chunk chunk = new Chunk(text.substring(0, end), nextLineNumber);
+        nextLineNumber += countLines(chunk.text);
+        return chunk;
+    }
+
+    /** Returns the end of the last line break outside quotes, or 0. The last character could be half of a CR LF. */
+    private int findLastBoundary(String text) {
+        int boundary = 0;
+        for (int start = 0; start >= 0; ) {
+            int opening = findOpeningQuote(text, start);
+            for (int index = opening < 0 ? text.length() - 2 : opening; index >= start; index--) {
+                char character = text.charAt(index);
+                if (character == '\n' || (character == '\r' && text.charAt(index + 1) != '\n')) {
+                    boundary = index + 1;
+                    break;
+                }
+            }
+            start = opening < 0 ? -1 : findQuotedEnd(text, opening);
+        }
+        return boundary;
+    }
+
+    /** Returns the first quote from start on that begins a field, or -1. Any other quote is an ordinary character. */
+    private int findOpeningQuote(String text, int start) {
+        for (int quote = text.indexOf('"', start); quote >= 0; quote = text.indexOf('"', quote + 1)) {
+            int index = quote - 1;
+            while (index >= 0 && !endsField(text.charAt(index)) && text.charAt(index) <= ' ') {
+                index--;
+            }
+            if (index < 0 || endsField(text.charAt(index))) {
+                return quote;
+            }
+        }
+        return -1;
+    }
+
+    private boolean endsField(char character) {
+        return character == delimiter || character == '\n' || character == '\r';
+    }
+
+    /** Returns the index after the closing quote, or -1. */
+    private static int findQuotedEnd(String text, int opening) {
+        int quote = text.indexOf('"', opening + 1);
+        while (quote >= 0 && text.startsWith("\"", quote + 1)) {
+            quote = text.indexOf('"', quote + 2);
+        }
+        return quote < 0 ? -1 : quote + 1;
+    }
+
+    private static int countLines(String text) {
+        int lineCount = 0;
+        for (int index = text.indexOf('\n'); index >= 0; index = text.indexOf('\n', index + 1)) {
+            lineCount++;
+        }
+        for (int index = text.indexOf('\r'); index >= 0; index = text.indexOf('\r', index + 1)) {
+            lineCount += text.startsWith("\n", index + 1) ? 0 : 1;
+        }
+        return lineCount;
+    }
+
+    private static InputStream decompressContent(String fileName, InputStream content) throws IOException {
+        if (fileName.endsWith(".zst")) {
+            return new ZstdInputStream(content);
+        }
+        return fileName.endsWith(".gz") ? new GZIPInputStream(content, BUFFER_BYTES) : content;
+    }
+}
