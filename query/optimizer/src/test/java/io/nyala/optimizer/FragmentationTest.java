@@ -134,7 +134,8 @@ final class FragmentationTest {
                         new ScanColumn(source.getResultColumns().get(index), index + 1, index == keyPosition ? 0 : -1))
                 .toList();
         Column output = allocator.allocateColumn("files", DataType.BYTEA);
-        PlanNode write = new TableWrite(source.root(), 1, columns, source.getColumnNames(), List.of(), output);
+        PlanNode write =
+                new TableWrite(source.root(), 1, columns, source.getColumnNames(), List.of(), List.of(), output);
         return formatPlan(PlannerFixture.planRoot(write, List.of(output), allocator, 4, Set.of()));
     }
 }

@@ -311,6 +311,7 @@ public sealed interface PlanNode {
      * @param columns the input column for each table column; Column.name is not the table's column name
      * @param columnNames the table's name of each of columns
      * @param sortColumnIds the table's SORT BY, in which each node sorts its rows; ids that are not in columns do not count
+     * @param boundColumnIds the table columns for which the files get bounds
      * @param output a bytea column whose rows describe the written files and their statistics, for the commit
      */
     record TableWrite(
@@ -319,6 +320,7 @@ public sealed interface PlanNode {
             List<ScanColumn> columns,
             List<String> columnNames,
             List<Integer> sortColumnIds,
+            List<Integer> boundColumnIds,
             Column output)
             implements Unary {
         @Override

@@ -62,6 +62,7 @@ final class PlanReader extends ExpressionReader {
                         readList(this::readScanColumn),
                         readList(input::readString),
                         readList(input::readUInt32),
+                        readList(input::readUInt32),
                         readColumn());
             case SHARED_SCAN -> new PlanNode.SharedScan(input.readUInt32(), readColumns(), readList(input::readUInt32));
             case REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns());

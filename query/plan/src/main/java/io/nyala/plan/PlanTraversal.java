@@ -121,6 +121,7 @@ public final class PlanTraversal {
                         write.columns(),
                         write.columnNames(),
                         write.sortColumnIds(),
+                        write.boundColumnIds(),
                         write.output());
         };
     }

@@ -156,6 +156,7 @@ final class PlanWriter extends ExpressionWriter {
                 writeList(write.columns(), this::writeScanColumn);
                 writeList(write.columnNames(), output::writeStringNoTag);
                 writeList(write.sortColumnIds(), output::writeUInt32NoTag);
+                writeList(write.boundColumnIds(), output::writeUInt32NoTag);
                 writeColumn(write.output());
             }
         }

@@ -110,8 +110,8 @@ final class PlanCodecTest {
                 List.of(FLAG));
         node = new RecursiveUnion(4, node, new WorkTableScan(4, List.of(ID)), true, List.of(ID));
         node = new Join(JoinKind.FULL, node, new SharedScan(6, List.of(ID), List.of(3)), List.of(), FLAG, null);
-        Fragment fragment =
-                createFragment(new TableWrite(node, 17, SCAN_COLUMNS, List.of("id", "wéight"), List.of(2, 1), TAGS));
+        Fragment fragment = createFragment(
+                new TableWrite(node, 17, SCAN_COLUMNS, List.of("id", "wéight"), List.of(2, 1), List.of(1), TAGS));
 
         assertThat(PlanCodec.decodeFragment(PlanCodec.encodeFragment(fragment))).isEqualTo(fragment);
     }

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Chooses the columns for which the new files of a table get bounds. */
 public final class BoundColumns {
@@ -32,19 +33,19 @@ public final class BoundColumns {
     }
 
     public static List<Integer> chooseColumnIds(TableMetadata table) {
-        ByteString preferredIds = table.getExtensions().getValue(Extension.TABLE_BOUND_COLUMNS);
-        return chooseColumnIds(table, preferredIds.isEmpty() ? List.of() : new BinaryReader(preferredIds).readInts());
+        return chooseColumnIds(table, readColumnIds(table, Extension.TABLE_BOUND_COLUMNS));
     }
 
     /**
-     * Fills the budget with preferredIds, and then by guess: the first column, which is usually a key, and the first time
+     * Fills the budget with the first column of SORT BY, with preferredIds, and then by guess: the first column, which is usually a key, and the first time
      * column; other times and bigints; other numbers. Other text needs to be preferred.
      */
     public static List<Integer> chooseColumnIds(TableMetadata table, List<Integer> preferredIds) {
         List<Column> candidates = listCandidates(table);
         Set<Column> ranked = new LinkedHashSet<>();
-        preferredIds.forEach(columnId ->
-                table.findColumn(columnId).filter(candidates::contains).ifPresent(ranked::add));
+        Stream.concat(readColumnIds(table, Extension.TABLE_SORT_KEY).stream().limit(1), preferredIds.stream())
+                .forEach(columnId ->
+                        table.findColumn(columnId).filter(candidates::contains).ifPresent(ranked::add));
         candidates.stream().limit(1).forEach(ranked::add);
         candidates.stream().filter(BoundColumns::isTime).limit(1).forEach(ranked::add);
         candidates.stream()
@@ -83,6 +84,11 @@ public final class BoundColumns {
                                     != null);
         }
         return fileIndexes;
+    }
+
+    private static List<Integer> readColumnIds(TableMetadata table, Extension extension) {
+        ByteString columnIds = table.getExtensions().getValue(extension);
+        return columnIds.isEmpty() ? List.of() : new BinaryReader(columnIds).readInts();
     }
 
     private static boolean isTime(Column column) {

@@ -4,8 +4,10 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.StatisticsCollector;
 import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FooterParser;
@@ -34,6 +36,7 @@ final class FileInspector {
             ColumnMapping mapping,
             Map<Column, Object> keyValues,
             WriteStatistics statistics,
+            FileAttributes bounds,
             List<String> warnings) {}
 
     private final ParquetInput input;
@@ -59,6 +62,7 @@ final class FileInspector {
                 layout.columns(),
                 column -> matches.containsKey(column) || layout.partitionKey().contains(column));
         StatisticsCollector collector = new StatisticsCollector(layout.columns());
+        BoundsCollector bounds = new BoundsCollector(layout.columns(), layout.boundColumnIds());
         Map<Integer, String> namesByColumnId = new HashMap<>();
         for (Column column : layout.columns()) {
             FileColumn.Supported source = matches.get(column);
@@ -68,14 +72,22 @@ final class FileInspector {
                 }
             } else if (source != null) {
                 int columnIndex = layout.columns().indexOf(column);
-                readColumn(column, source, vector -> collector.addVector(columnIndex, vector));
+                readColumn(column, source, vector -> {
+                    collector.addVector(columnIndex, vector);
+                    bounds.addVector(columnIndex, vector);
+                });
                 namesByColumnId.put(column.id(), source.name());
             } else if (column.notNull() && footer.getRowCount() > 0) {
                 throw ValueValidator.createNullError(column);
             }
         }
         return new Inspection(
-                footer.getRowCount(), new ColumnMapping(namesByColumnId), keyValues, collector.build(), warnings);
+                footer.getRowCount(),
+                new ColumnMapping(namesByColumnId),
+                keyValues,
+                collector.build(),
+                bounds.build(),
+                warnings);
     }
 
     private void readColumn(Column column, FileColumn.Supported source, Consumer<FlatVector> consumer) {

@@ -3,6 +3,7 @@ package io.nyala.storage.external;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnSketch;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.WriteStatistics;
 import io.nyala.storage.external.FileInspector.Inspection;
@@ -12,6 +13,7 @@ import io.nyala.storage.proto.LinkImportRequest;
 import io.nyala.storage.proto.LinkImportResponse;
 import io.nyala.storage.write.WriteLayout;
 import io.nyala.vector.ValueCodec;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ final class ImportMessages {
                     .addAllType(ValueCodec.encodeType(column.type()))
                     .setNotNull(column.notNull());
         }
+        request.addAllBoundColumnIds(layout.boundColumnIds());
         layout.partitionKey().forEach(column -> request.addPartitionColumnIds(column.id()));
         return request.build();
     }
@@ -49,7 +52,8 @@ final class ImportMessages {
                 columns,
                 columns.stream()
                         .filter(column -> request.getPartitionColumnIdsList().contains(column.id()))
-                        .toList());
+                        .toList(),
+                request.getBoundColumnIdsList());
     }
 
     /** Collects inspections. Thread-safe. */
@@ -57,6 +61,7 @@ final class ImportMessages {
         private final LinkImportResponse.Builder response = LinkImportResponse.newBuilder();
         private final Map<ColumnMapping, Integer> mappingIndexes = new HashMap<>();
         private final Set<String> warnings = new LinkedHashSet<>();
+        private final List<FileAttributes> fileAttributes = new ArrayList<>();
         private WriteStatistics statistics = WriteStatistics.EMPTY;
 
         synchronized void addFile(ImportLink link, Inspection inspection) {
@@ -73,6 +78,7 @@ final class ImportMessages {
                     .forEach(
                             (column, value) -> file.putKeyValuesByColumnId(column.id(), ValueCodec.encodeValue(value)));
             response.addFiles(file);
+            fileAttributes.add(inspection.bounds());
             warnings.addAll(inspection.warnings());
             if (link.getStatisticsWeight() > 0) {
                 statistics =
@@ -82,6 +88,7 @@ final class ImportMessages {
 
         synchronized LinkImportResponse build() {
             return response.setStatistics(FileCodec.encodeStatistics(statistics))
+                    .setFileAttributes(FileAttributes.encodeList(fileAttributes))
                     .addAllWarnings(warnings)
                     .build();
         }

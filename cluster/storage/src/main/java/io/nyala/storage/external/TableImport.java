@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.FileIds;
 import io.nyala.metadata.ImportedFiles;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -95,7 +97,10 @@ public final class TableImport {
             List<ColumnMapping> mappings = response.getMappingsList().stream()
                     .map(mapping -> new ColumnMapping(mapping.getNamesByColumnIdMap()))
                     .toList();
+            Iterator<FileAttributes> attributes =
+                    FileAttributes.decodeList(response.getFileAttributes()).iterator();
             for (InspectedFile file : response.getFilesList()) {
+                FileAttributes bounds = attributes.next();
                 int index = (int) (file.getFileId() % FileIds.SEQUENCE_LIMIT);
                 ImportEntry entry = candidates.get(index).entry;
                 if (file.getRowCount() > 0) {
@@ -106,7 +111,8 @@ public final class TableImport {
                             entry.getChecksum(),
                             candidates.get(index).holderNames,
                             mappings.get(file.getMappingIndex()),
-                            getPartitionValues(entry.getPath(), pathValues.get(index), file)));
+                            getPartitionValues(entry.getPath(), pathValues.get(index), file),
+                            bounds));
                 }
             }
         }
@@ -287,7 +293,8 @@ public final class TableImport {
                         file.checksum(),
                         holderNames,
                         file.columnMapping(),
-                        file.partitionValues()))
+                        file.partitionValues(),
+                        file.attributes()))
                 .toList();
     }
 }

@@ -2,7 +2,6 @@ package io.nyala.storage.maintenance;
 
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
-import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.DataFile;
@@ -47,14 +46,7 @@ final class Compactor {
     }
 
     void runRound() {
-        List<WorkerInfo> workers = peers.membership().getView().getAvailableWorkers();
-        List<TableMetadata> tables = peers.metadata()
-                .getSnapshot()
-                .getTables()
-                .filter(table -> !workers.isEmpty()
-                        && workers.get(table.getId() % workers.size()).name().equals(peers.getLocalName()))
-                .toList();
-        for (Merge merge : planner.planRound(tables)) {
+        for (Merge merge : planner.planRound(peers.listMaintainedTables())) {
             MetadataSnapshot snapshot = peers.metadata().getSnapshot();
             try {
                 snapshot.findTable(merge.tableId()).ifPresent(table -> mergeFiles(snapshot, table, merge.files()));
@@ -91,7 +83,7 @@ final class Compactor {
             throws IOException {
         WriteLayout layout = WriteLayout.of(table);
         List<Column> columns = layout.getStoredColumns();
-        PendingFile output = new PendingFile(store.createTemporaryPath(), columns);
+        PendingFile output = new PendingFile(store.createTemporaryPath(), layout);
         try (MergedRows rows = new MergedRows(table, columns, files, file -> openFile(snapshot, file))) {
             // Opening a file may wait for its download, so it happens on this thread.
             while (rows.hasNext()) {
@@ -106,7 +98,8 @@ final class Compactor {
                     content.checksum(),
                     workerNames,
                     layout.getMapping(),
-                    files.getFirst().partitionValues());
+                    files.getFirst().partitionValues(),
+                    output.getBounds());
         } finally {
             output.discardFile();
         }

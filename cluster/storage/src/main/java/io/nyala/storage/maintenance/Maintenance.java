@@ -96,6 +96,13 @@ public final class Maintenance {
     }
 
     public void startCompaction(FileStore store, GuardedMetadataService committer, SortingWriter sortingWriter) {
+        FooterBounds footers = new FooterBounds(peers, store);
+        footers.registerHandler(executor);
+        startLoop(
+                "update of file bounds",
+                config.compactionDelay(),
+                config.compactionDelay(),
+                new BoundsMaintainer(peers, footers)::runRound);
         startLoop(
                 "compaction",
                 config.compactionDelay(),

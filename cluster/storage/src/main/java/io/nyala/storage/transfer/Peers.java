@@ -10,10 +10,12 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.TableMetadata;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster as the parts of the store see it. */
@@ -36,8 +38,20 @@ public record Peers(RpcTransport transport, MembershipService membership, Metada
     /** To a catalog replica. */
     public static final int RESTORE_SOURCE_MESSAGE = 79;
 
+    public static final int BOUNDS_MESSAGE = 89;
+
     public String getLocalName() {
         return transport.getLocalIdentity().name();
+    }
+
+    /** Returns the tables whose background work is this worker's. Each belongs to one running worker, chosen by its id. */
+    public List<TableMetadata> listMaintainedTables() {
+        List<WorkerInfo> workers = membership.getView().getAvailableWorkers();
+        return metadata.getSnapshot()
+                .getTables()
+                .filter(table -> !workers.isEmpty()
+                        && workers.get(table.getId() % workers.size()).name().equals(getLocalName()))
+                .toList();
     }
 
     public ReplicaPlacement createPlacement() {

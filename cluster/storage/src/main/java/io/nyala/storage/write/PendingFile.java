@@ -1,6 +1,8 @@
 package io.nyala.storage.write;
 
 import io.nyala.metadata.Column;
+import io.nyala.metadata.FileAttributes;
+import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.parquet.write.PageCompression;
 import io.nyala.parquet.write.WrittenFile;
@@ -23,9 +25,12 @@ public final class PendingFile {
 
     private final Path path;
     private final BatchFileWriter writer;
+    private final BoundsCollector bounds;
     private long rowCount;
 
-    public PendingFile(Path path, List<Column> columns) throws IOException {
+    public PendingFile(Path path, WriteLayout layout) throws IOException {
+        List<Column> columns = layout.getStoredColumns();
+        bounds = new BoundsCollector(columns, layout.boundColumnIds());
         this.path = path;
         writer = new BatchFileWriter(
                 path,
@@ -40,6 +45,7 @@ public final class PendingFile {
 
     public void writeBatch(Batch batch) throws IOException {
         writer.writeBatch(batch);
+        bounds.addBatch(batch);
         rowCount += batch.rowCount();
     }
 
@@ -56,6 +62,10 @@ public final class PendingFile {
 
     public WrittenFile finishFile() throws IOException {
         return writer.finishFile();
+    }
+
+    public FileAttributes getBounds() {
+        return bounds.build();
     }
 
     public void discardFile() {

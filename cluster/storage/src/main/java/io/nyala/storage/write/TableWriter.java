@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.StatisticsCollector;
 import io.nyala.metadata.WriteStatistics;
@@ -66,6 +67,7 @@ public final class TableWriter implements AutoCloseable {
     private final FileIdRange fileIds;
     private final @Nullable SortOrder sortOrder;
 
+    private final WriteLayout layout;
     private final BatchPartitioner partitioner;
     private final List<Column> storedColumns;
     private final List<DataType> storedTypes;
@@ -92,6 +94,7 @@ public final class TableWriter implements AutoCloseable {
         this.store = store;
         this.fileIds = fileIds;
 
+        this.layout = layout;
         partitioner = new BatchPartitioner(layout);
         storedColumns = layout.getStoredColumns();
         storedTypes = storedColumns.stream().map(Column::type).toList();
@@ -247,7 +250,7 @@ public final class TableWriter implements AutoCloseable {
             return;
         }
         try {
-            file = file == null ? new PendingFile(store.createTemporaryPath(), storedColumns) : file;
+            file = file == null ? new PendingFile(store.createTemporaryPath(), layout) : file;
             file.writeRowGroup(batches);
             collectStatistics(partition, batches);
             if (!offerIdleFile(partition, file)) {
@@ -294,6 +297,7 @@ public final class TableWriter implements AutoCloseable {
 
     private void storeFile(Partition partition, PendingFile file) throws IOException {
         WrittenFile content = file.finishFile();
+        FileAttributes bounds = file.getBounds();
         long fileId = fileIds.allocateFileId();
         synchronized (this) {
             taskCount++;
@@ -311,7 +315,8 @@ public final class TableWriter implements AutoCloseable {
                         content.checksum(),
                         workerNames,
                         mapping,
-                        partition.values));
+                        partition.values,
+                        bounds));
             }
             finishTask(0);
         });

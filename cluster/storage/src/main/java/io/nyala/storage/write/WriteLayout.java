@@ -3,12 +3,16 @@ package io.nyala.storage.write;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.bounds.BoundColumns;
 import java.util.List;
 
-/** @param columns the table column of each column of the written batches, the partition key included */
-public record WriteLayout(List<Column> columns, List<Column> partitionKey) {
+/**
+ * @param columns the table column of each column of the written batches, the partition key included
+ * @param boundColumnIds the columns for which the files get bounds
+ */
+public record WriteLayout(List<Column> columns, List<Column> partitionKey, List<Integer> boundColumnIds) {
     public static WriteLayout of(TableMetadata table) {
-        return new WriteLayout(table.getColumns(), table.getPartitionKey());
+        return new WriteLayout(table.getColumns(), table.getPartitionKey(), BoundColumns.chooseColumnIds(table));
     }
 
     /** Returns the columns that files hold. Parquet needs one, even if all columns belong to the partition key. */

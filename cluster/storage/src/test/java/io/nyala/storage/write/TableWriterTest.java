@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TableWriterTest {
     private static final Column VALUE = new Column(1, "value", DataType.BIGINT, false);
     private static final Column KEY = new Column(2, "key", DataType.BIGINT, false);
-    private static final WriteLayout LAYOUT = new WriteLayout(List.of(VALUE, KEY), List.of(KEY));
+    private static final WriteLayout LAYOUT = new WriteLayout(List.of(VALUE, KEY), List.of(KEY), List.of(VALUE.id()));
 
     @TempDir
     Path root;

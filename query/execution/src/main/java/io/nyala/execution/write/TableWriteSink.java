@@ -115,6 +115,6 @@ public final class TableWriteSink implements WriteSinkFactory {
                 keysByIndex.put(source.partitionKeyIndex(), column);
             }
         }
-        return new WriteLayout(columns, List.copyOf(keysByIndex.values()));
+        return new WriteLayout(columns, List.copyOf(keysByIndex.values()), write.boundColumnIds());
     }
 }

@@ -3,6 +3,7 @@ package io.nyala.execution.write;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.SortKey;
@@ -36,6 +37,7 @@ public final class TableWrites {
                 writtenColumns,
                 columns.stream().map(Column::name).toList(),
                 SortOrder.of(table).columnIds(),
+                BoundColumns.chooseColumnIds(table),
                 allocator.allocateColumn("files", DataType.BYTEA));
     }
 

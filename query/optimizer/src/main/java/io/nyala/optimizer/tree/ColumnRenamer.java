@@ -181,6 +181,7 @@ public final class ColumnRenamer {
                         mapList(write.columns(), this::renameScanColumn),
                         write.columnNames(),
                         write.sortColumnIds(),
+                        write.boundColumnIds(),
                         renameColumn(write.output()));
         };
     }

@@ -1,0 +1,140 @@
+package io.nyala.storage.maintenance;
+
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.FileAttributes;
+import io.nyala.metadata.Manifest;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.bounds.BoundColumns;
+import io.nyala.metadata.bounds.BoundsCollector;
+import io.nyala.metadata.bounds.ClusteredColumns;
+import io.nyala.metadata.manifest.ManifestEntry;
+import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.Throttle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the clustered columns of this worker's tables from a sample of their footers, makes later writes keep bounds for
+ * them, and adds those bounds to the files that lack them.
+ */
+final class BoundsMaintainer {
+    private static final Logger LOG = LoggerFactory.getLogger(BoundsMaintainer.class);
+    private static final int MIN_FILE_COUNT = 4;
+    private static final int SAMPLE_FILE_COUNT = 32;
+    private static final int RESAMPLING_GROWTH_FACTOR = 2;
+
+    /** Every worker receives each commit, so the whole cluster adds bounds to at most 2,500 files a second. */
+    private static final Duration PAUSE_PER_FILE_AND_WORKER = Duration.ofNanos(400_000);
+
+    private record Sample(long fileCount, List<Integer> clusteredIds) {}
+
+    private final Peers peers;
+    private final FooterBounds footers;
+    private final Map<Integer, Sample> samplesByTableId = new HashMap<>();
+
+    BoundsMaintainer(Peers peers, FooterBounds footers) {
+        this.peers = peers;
+        this.footers = footers;
+    }
+
+    void runRound() {
+        List<Integer> tableIds =
+                peers.listMaintainedTables().stream().map(TableMetadata::getId).toList();
+        samplesByTableId.keySet().retainAll(Set.copyOf(tableIds));
+        for (int tableId : tableIds) {
+            try {
+                maintainTable(tableId);
+            } catch (NyalaException e) {
+                LOG.info("Could not update the file bounds of table {}: {}", tableId, e.getMessage());
+            }
+        }
+    }
+
+    private void maintainTable(int tableId) {
+        TableMetadata table = peers.metadata().getSnapshot().findTable(tableId).orElse(null);
+        if (table == null || table.getStatistics().fileCount() < MIN_FILE_COUNT) {
+            return;
+        }
+        Sample sample = samplesByTableId.get(tableId);
+        if (sample == null || table.getStatistics().fileCount() >= RESAMPLING_GROWTH_FACTOR * sample.fileCount()) {
+            sample = sampleTable(table);
+            samplesByTableId.put(tableId, sample);
+        }
+        List<Integer> keptIds = BoundColumns.chooseColumnIds(table, sample.clusteredIds());
+        if (BoundColumns.chooseColumnIds(table)
+                .containsAll(
+                        sample.clusteredIds().stream().filter(keptIds::contains).toList())) {
+            keptIds = BoundColumns.chooseColumnIds(table);
+        } else {
+            peers.metadata()
+                    .commitChanges(
+                            List.of(BoundColumns.createPreference(tableId, sample.clusteredIds())), List.of(), false);
+        }
+        List<Column> columns = sample.clusteredIds().stream()
+                .filter(keptIds::contains)
+                .flatMap(columnId -> table.findColumn(columnId).stream())
+                .toList();
+        for (Manifest manifest : table.getManifests()) {
+            addMissingBounds(table, manifest, columns, keptIds);
+        }
+    }
+
+    /** The sampled files are evenly spaced. */
+    private Sample sampleTable(TableMetadata table) {
+        long fileCount = table.getStatistics().fileCount();
+        long stride = Math.ceilDiv(fileCount, SAMPLE_FILE_COUNT);
+        List<DataFile> files = new ArrayList<>();
+        long index = 0;
+        for (Manifest manifest : table.getManifests()) {
+            for (; index < manifest.getFileCount(); index += stride) {
+                files.add(manifest.getFile((int) index));
+            }
+            index -= manifest.getFileCount();
+        }
+        List<FileAttributes> bounds =
+                footers.fetchBounds(peers.metadata().getSnapshot(), table, BoundColumns.listCandidates(table), files);
+        List<ManifestEntry> entries = IntStream.range(0, files.size())
+                .mapToObj(fileIndex -> new ManifestEntry(files.get(fileIndex), bounds.get(fileIndex)))
+                .toList();
+        return new Sample(fileCount, ClusteredColumns.rankColumnIds(table, entries));
+    }
+
+    private void addMissingBounds(
+            TableMetadata table, Manifest manifest, List<Column> columns, List<Integer> keptColumnIds) {
+        BitSet missing = new BitSet();
+        columns.forEach(column -> missing.or(BoundColumns.findFilesWithoutBounds(table, manifest, column)));
+        if (missing.isEmpty()) {
+            return;
+        }
+        int[] fileIndexes = missing.stream().toArray();
+        List<DataFile> files =
+                Arrays.stream(fileIndexes).mapToObj(manifest::getFile).toList();
+        List<FileAttributes> bounds = footers.fetchBounds(peers.metadata().getSnapshot(), table, columns, files);
+        List<FileAttributes> attributes = IntStream.range(0, fileIndexes.length)
+                .mapToObj(index -> BoundsCollector.mergeAttributes(
+                        manifest.getAttributes(fileIndexes[index]), keptColumnIds, bounds.get(index)))
+                .toList();
+        peers.metadata()
+                .commitChanges(
+                        List.of(new Change.SetFileAttributes(
+                                table.getId(),
+                                files.stream().map(DataFile::fileId).toList(),
+                                attributes)),
+                        List.of(),
+                        false);
+        Throttle.sleepFor(PAUSE_PER_FILE_AND_WORKER.multipliedBy((long) files.size()
+                * peers.membership().getView().getAvailableWorkers().size()));
+    }
+}
