@@ -14,6 +14,7 @@ import io.nyala.vector.TypeKind;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -49,7 +50,8 @@ public final class ExactText {
     /** Returns the boxed value of text, or throws if type has no value that equals it. */
     public static Object parseValue(DataType type, String text) {
         Object value = TextFormat.parseValue(type, text, UTC_CONTEXT);
-        if (!isExact(type, text, value)) {
+        byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+        if (!hasExactSyntax(type, bytes, 0, bytes.length) && !isExact(type, text, value)) {
             throw createInexactError(type, text);
         }
         return value;
