@@ -12,10 +12,23 @@ import java.util.List;
  *
  * @param scans indexed by scanId
  * @param estimatedRowCounts the output rows over all workers of most nodes of plan, by node identity
+ * @param keyQueries optional: the result is the same without them
  */
 public record PlannedQuery(
-        DistributedPlan plan, List<ScanFiles> scans, IdentityHashMap<PlanNode, Double> estimatedRowCounts)
+        DistributedPlan plan,
+        List<ScanFiles> scans,
+        IdentityHashMap<PlanNode, Double> estimatedRowCounts,
+        List<KeyQuery> keyQueries)
         implements PlanPrinter.Annotations {
+    public PlannedQuery(
+            DistributedPlan plan, List<ScanFiles> scans, IdentityHashMap<PlanNode, Double> estimatedRowCounts) {
+        this(plan, scans, estimatedRowCounts, List.of());
+    }
+
+    public PlannedQuery withKeyQueries(List<KeyQuery> newKeyQueries) {
+        return new PlannedQuery(plan, scans, estimatedRowCounts, newKeyQueries);
+    }
+
     @Override
     public String describeNode(Fragment fragment, int nodeIndex, PlanNode node) {
         Double rowCount = estimatedRowCounts.get(node);

@@ -79,4 +79,25 @@ final class AggregatePlanningTest {
         assertThat(explainQuery(sql.formatted("depot_id")))
                 .containsSubsequence("Expand", "Partial Aggregate", "Scan shipments");
     }
+
+    @Test
+    void sumsOfShiftedValuesShareOneSum() {
+        assertThat(PlannerFixture.explainQuery(
+                        "SELECT sum(weight + 1), sum(2 + weight), sum(weight - 3), sum(weight * 4) FROM shipments"))
+                .contains("Partial Aggregate [sum(weight), count(weight), min(weight), max(weight)]");
+        assertThat(PlannerFixture.explainQuery(
+                        "SELECT sum(weight + 1), sum(weight + 2), sum(weight + id), sum(weight / 4) FROM shipments"))
+                .doesNotContain("min(weight)");
+    }
+
+    @Test
+    void averagesThatNoSortKeyNeedsAreDividedAfterTheTopN() {
+        String sql =
+                "SELECT customer_id, count(*), avg(weight) FROM shipments GROUP BY 1 HAVING count(*) > 1 ORDER BY %d LIMIT 5";
+
+        assertThat(PlannerFixture.explainQuery(sql.formatted(2)))
+                .doesNotContain("avg(")
+                .containsSubsequence(" / ", "Top 5");
+        assertThat(PlannerFixture.explainQuery(sql.formatted(3))).contains("avg(weight)");
+    }
 }

@@ -129,4 +129,15 @@ final class JoinPlanningTest {
         assertThat(explainQuery(sql.formatted("INNER"))).containsSubsequence("Inner Join", "Single Join");
         assertThat(explainQuery(sql.formatted("LEFT"))).containsSubsequence("Single Join", "Left Join");
     }
+
+    @Test
+    void severalSelectiveConditionsAreNotAssumedIndependent() {
+        PlannedQuery query =
+                PlannerFixture.planQuery("SELECT id FROM shipments WHERE depot_id = 1 AND weight = 2 AND status = 3");
+
+        // Independence gives 4 rows, and the most selective condition alone 20,000.
+        assertThat(query.estimatedRowCounts().values())
+                .isNotEmpty()
+                .allMatch(rowCount -> rowCount > 100 && rowCount < 20_000);
+    }
 }

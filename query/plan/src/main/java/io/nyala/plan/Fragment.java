@@ -40,4 +40,8 @@ public record Fragment(
         /** Kept in the node's memory for SharedScans, whose fragments run on the same nodes. */
         LOCAL
     }
+
+    public Fragment withRoot(PlanNode newRoot) {
+        return new Fragment(id, newRoot, placement, output, hashColumns, estimatedInputBytes, hashGroup);
+    }
 }

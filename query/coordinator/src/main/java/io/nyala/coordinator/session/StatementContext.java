@@ -19,6 +19,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.QueryPlanner;
@@ -26,6 +27,7 @@ import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.DataType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement: its snapshot, its planning, and its entry in the query history. */
@@ -181,9 +184,36 @@ public final class StatementContext {
 
     /** Runs plan to completion. The caller closes the result. */
     public QueryResult runPlan(Plan plan, RunOptions options) {
+        PlannedQuery restricted = plan.query();
+        for (KeyQuery keyQuery : plan.query().keyQueries()) {
+            restricted = applyKeyQuery(keyQuery, restricted, plan);
+        }
+        return runFragments(restricted, plan, options);
+    }
+
+    private PlannedQuery applyKeyQuery(KeyQuery keyQuery, PlannedQuery statement, Plan plan) {
+        List<DataType> types = keyQuery.getQuery().plan().getRootFragment().root().getOutputColumns().stream()
+                .map(Expression.Column::type)
+                .toList();
+        List<List<Object>> rows = new ArrayList<>();
+        try (QueryResult result = runFragments(keyQuery.getQuery(), plan, getRunOptions(true, false))) {
+            result.rows()
+                    .readBatches()
+                    .forEachRemaining(batch ->
+                            IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(batch.getRow(types, row))));
+        } catch (NyalaException e) {
+            if (isDataException(e) || e.getSqlState() == SqlState.CARDINALITY_VIOLATION) {
+                return statement; // The statement raises the error itself if it reaches that row.
+            }
+            throw e;
+        }
+        return keyQuery.restrictScans(statement, rows);
+    }
+
+    private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {
         TrackedQuery query = getTrackedQuery();
         QueryRequest request = new QueryRequest(
-                plan.query(),
+                fragments,
                 plan.scope().getSnapshot(),
                 session.getServices().fileStore()::isReplicaConfirmed,
                 plan.scope().evaluationContext(),
@@ -199,10 +229,14 @@ public final class StatementContext {
         }
     }
 
+    private static boolean isDataException(NyalaException error) {
+        return error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS);
+    }
+
     /** Removes the message of a data exception that may quote a row which a view hides from the user. */
     private static NyalaException redactError(NyalaException error, Plan plan) {
         SqlState sqlState = error.getSqlState();
-        if (!sqlState.getCode().startsWith(DATA_EXCEPTION_CLASS)
+        if (!isDataException(error)
                 || sqlState == SqlState.DIVISION_BY_ZERO
                 || !SecurityBarriers.canQuoteExcludedRows(plan.analyzedRoot())) {
             return error;

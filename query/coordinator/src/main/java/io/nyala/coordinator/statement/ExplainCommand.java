@@ -8,6 +8,7 @@ import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.parser.ast.Statement;
@@ -58,6 +59,11 @@ final class ExplainCommand implements Command {
             lines.add("Fragments, estimates and measurements are not shown: they depend on rows that a view excludes");
         } else {
             lines.addAll(PlanPrinter.formatPlan(plan.query().plan(), annotations));
+            for (KeyQuery keyQuery : plan.query().keyQueries()) {
+                lines.add("Key query, run first, restricts " + keyQuery.describeTargets());
+                PlanPrinter.formatPlan(keyQuery.getQuery().plan(), keyQuery.getQuery())
+                        .forEach(line -> lines.add("  " + line));
+            }
             if (isAnalyze) {
                 lines.addAll(formatPhases(context.getTrackedQuery().getInfo()));
             }

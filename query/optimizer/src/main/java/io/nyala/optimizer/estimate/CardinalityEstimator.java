@@ -155,7 +155,8 @@ public final class CardinalityEstimator {
                         columns.estimateExpression(column.column()).restrictDomain(pruned.getFileCount()));
             }
         }
-        double selectivity = FilterSelectivity.applyConjuncts(pruned.getRowConjuncts(scan), columns);
+        double selectivity = FilterSelectivity.applyScanConjuncts(
+                pruned.getRowConjuncts(scan), columns, (double) pruned.getRowCount());
         source.filteredRowCount = Math.max(
                 1,
                 files.getRowConjuncts(scan).isEmpty()

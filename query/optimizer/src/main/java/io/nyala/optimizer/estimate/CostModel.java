@@ -21,6 +21,10 @@ public final class CostModel {
 
     private static final double CACHE_BYTES = 1 << 20;
     private static final double CACHE_MISS_NANOS = 15;
+
+    /** The Bloom filter of more keys, at 2 bytes each, no longer fits in the cache of a core. */
+    private static final double MAX_CACHED_KEY_COUNT = 4 << 20;
+
     private static final double TRANSFER_ROW_NANOS = 4;
     private static final double TRANSFER_BYTE_NANOS = 1;
     private static final double SCAN_BYTE_NANOS = 0.5;
@@ -63,13 +67,20 @@ public final class CostModel {
         return fitsEveryNode(build) && estimateBroadcast(probe, build) <= estimatePartitioning(probe, build);
     }
 
-    /** Returns what a semi join with broadcast keys saves by cutting probe to result: its rows are not decoded or sent. */
-    public double estimateReductionSaving(Estimate probe, Estimate keys, Estimate result) {
+    /**
+     * Returns what a semi join with broadcast keys saves by cutting probe to result: its rows are not decoded or sent.
+     *
+     * @param build the rows that have the keys, and that are kept until the join itself reads them
+     */
+    public double estimateReductionSaving(Estimate probe, Estimate build, Estimate keys, Estimate result) {
         double savedRowCount = probe.rowCount() - result.rowCount();
+        // Every node builds a table of all keys, and the scan waits for it.
+        double missNanos = keys.rowCount() > MAX_CACHED_KEY_COUNT ? CACHE_MISS_NANOS : 0;
         return savedRowCount / probe.rowCount() * estimateTransfer(probe)
                 + savedRowCount * (PROBE_ROW_NANOS + probe.rowBytes() * SCAN_BYTE_NANOS)
+                - missNanos * (probe.rowCount() + result.rowCount() + 2 * keys.rowCount() * probe.nodeCount())
                 - estimateBroadcast(probe, keys)
-                - estimateMaterialization(keys);
+                - estimateMaterialization(missNanos > 0 ? build : keys);
     }
 
     /** Returns the cost of keeping rows for several readers, and of reading them once. */

@@ -12,7 +12,10 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Estimates the share of rows that pass a condition, assuming uniform values and independent columns. */
 final class FilterSelectivity {
@@ -24,6 +27,9 @@ final class FilterSelectivity {
 
     private static final double MIN_GUESSED_SELECTIVITY = 0.02;
 
+    private static final double MIN_CORRELATED_ROW_COUNT = 1e6;
+    private static final double MAX_CORRELATED_SELECTIVITY = 0.005;
+
     private FilterSelectivity() {}
 
     /** Returns the selectivity of conjuncts, and narrows columns to the rows that pass. */
@@ -33,6 +39,32 @@ final class FilterSelectivity {
             selectivity *= applyCondition(conjunct, columns);
         }
         return selectivity;
+    }
+
+    /**
+     * Like applyConjuncts, for the filter of a scan of rowCount rows. Several selective conditions are more often
+     * correlated, as a city and its postal code are, than they are as rare together as independence says. So in a large
+     * table, a small result is estimated with each further column counting half as much as the more selective one.
+     */
+    static double applyScanConjuncts(List<Expression> conjuncts, ColumnEstimates columns, double rowCount) {
+        Map<Set<Column>, Double> selectivities = new HashMap<>();
+        for (Expression conjunct : conjuncts) {
+            selectivities.merge(
+                    Expressions.getColumns(conjunct),
+                    applyCondition(conjunct, columns),
+                    (first, second) -> first * second);
+        }
+        double independent = 1;
+        double correlated = 1;
+        double exponent = 1;
+        for (double selectivity : selectivities.values().stream().sorted().toList()) {
+            independent *= selectivity;
+            correlated *= Math.pow(selectivity, exponent);
+            exponent /= 2;
+        }
+        return rowCount < MIN_CORRELATED_ROW_COUNT
+                ? independent
+                : Math.max(independent, Math.min(correlated, MAX_CORRELATED_SELECTIVITY));
     }
 
     /** Returns the selectivity of condition, and leaves columns unchanged. */

@@ -18,16 +18,12 @@ import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
-import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
-import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanTraversal;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
@@ -67,7 +63,7 @@ public final class ReduceProbeSides implements OptimizerRule {
         PlanNode probe = join.left();
         for (JoinKey key : join.keys()) {
             if (key.nullMatching() == NullMatching.NEVER) {
-                probe = reduction.reduceInput(probe, key.left(), key.right(), isShuffled(join));
+                probe = reduction.reduceInput(probe, key.left(), key.right(), state.isShuffled(join));
             }
         }
         if (probe == join.left()) {
@@ -76,13 +72,6 @@ public final class ReduceProbeSides implements OptimizerRule {
         PlanNode reduced = PlanTraversal.replaceInputs(join, List.of(probe, reduction.getBuild()));
         estimator.assignEstimate(reduced, estimator.estimateNode(join));
         return reduced;
-    }
-
-    private boolean isShuffled(Join join) {
-        return !Plans.isLeftDriven(join.kind())
-                || (!join.keys().isEmpty()
-                        && !costModel.prefersBroadcast(
-                                estimator.estimateNode(join.left()), estimator.estimateNode(join.right())));
     }
 
     /** The reductions by one build side. */
@@ -111,14 +100,7 @@ public final class ReduceProbeSides implements OptimizerRule {
                 case Unary unary
                 when new PredicateTransfer(unary).transferConjunct(column) instanceof Column inputColumn ->
                     PlanTraversal.replaceInput(
-                            unary,
-                            reduceInput(
-                                    unary.input(),
-                                    inputColumn,
-                                    buildKey,
-                                    unary instanceof Aggregate
-                                            || unary instanceof Window
-                                            || unary instanceof RankFilter));
+                            unary, reduceInput(unary.input(), inputColumn, buildKey, Plans.groupsRows(unary)));
                 case Join join -> {
                     PlanNode left = reduceJoinInput(join, join.left(), column, buildKey);
                     PlanNode right = reduceJoinInput(join, join.right(), column, buildKey);
@@ -135,20 +117,11 @@ public final class ReduceProbeSides implements OptimizerRule {
             };
         }
 
-        /** A row that loses its partner here is padded with NULL or has a rejected key, so the reduced join drops it. */
         private PlanNode reduceJoinInput(Join join, PlanNode input, Column column, Column buildKey) {
-            List<Column> equivalents = new ArrayList<>(List.of(column));
-            for (JoinKey key : join.keys()) {
-                if (key.nullMatching() == NullMatching.NEVER
-                        && (key.left().equals(column) || key.right().equals(column))) {
-                    equivalents.addAll(List.of(key.left(), key.right()));
-                }
-            }
-            equivalents.retainAll(input.getOutputColumns());
-            equivalents.removeIf(equivalent -> input == join.right() && !join.canFilterRightBy(equivalent));
-            return equivalents.isEmpty()
+            Column equivalent = Plans.findInputKey(join, input, column);
+            return equivalent == null
                     ? input
-                    : reduceInput(input, equivalents.getFirst(), buildKey, input == join.right() || isShuffled(join));
+                    : reduceInput(input, equivalent, buildKey, input == join.right() || state.isShuffled(join));
         }
 
         private PlanNode addSemiJoin(PlanNode input, Column column, Column buildKey) {
@@ -157,7 +130,7 @@ public final class ReduceProbeSides implements OptimizerRule {
             Estimate result = estimator.estimateNode(createSemiJoin(input, column, build, buildKey));
             boolean isBeneficial = result.rowCount() <= MAX_SELECTIVITY * probe.rowCount()
                     && costModel.prefersBroadcast(probe, keys)
-                    && costModel.estimateReductionSaving(probe, keys, result) > 0;
+                    && costModel.estimateReductionSaving(probe, estimator.estimateNode(build), keys, result) > 0;
             if (!state.context().acceptsRewrite(isBeneficial)) {
                 return input;
             }

@@ -10,6 +10,7 @@ import io.nyala.optimizer.partition.FoldExtremes;
 import io.nyala.optimizer.partition.PruneTopFiles;
 import io.nyala.optimizer.rule.AggregateEagerly;
 import io.nyala.optimizer.rule.CascadeGroupingSets;
+import io.nyala.optimizer.rule.FactorSums;
 import io.nyala.optimizer.rule.FilterRanksEarly;
 import io.nyala.optimizer.rule.FixRecursionColumns;
 import io.nyala.optimizer.rule.InferPredicates;
@@ -111,6 +112,7 @@ final class OptimizerPasses {
             createPhase(
                     Trigger.ALWAYS,
                     runAlways(_ -> new RemoveUnusedSorts()),
+                    runIfEnabled(OptionalRule.FACTOR_SUMS, state -> new FactorSums(state.getAllocator())),
                     runIfEnabled(
                             OptionalRule.REMOVE_REDUNDANT_OPERATORS,
                             state -> new RemoveRedundantOperators(state.pruner())),
@@ -131,7 +133,7 @@ final class OptimizerPasses {
                     runIfEnabled(OptionalRule.REDUCE_ASOF_INPUTS, ReduceAsofInputs::new)),
             createPhase(
                     Trigger.ALWAYS,
-                    runIfEnabled(OptionalRule.PUSH_LIMITS, _ -> new PushLimits()),
+                    runIfEnabled(OptionalRule.PUSH_LIMITS, state -> new PushLimits(state.context())),
                     runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new PruneTopFiles(state.pruner())),
                     PRUNE_COLUMNS,
                     MERGE_PROJECTIONS,

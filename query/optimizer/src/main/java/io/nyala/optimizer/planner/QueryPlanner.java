@@ -1,10 +1,12 @@
 package io.nyala.optimizer.planner;
 
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.fragment.Fragmenter;
+import io.nyala.optimizer.keyquery.KeyQueryPlanner;
 import io.nyala.optimizer.planner.OptimizerPasses.Pass;
 import io.nyala.optimizer.planner.OptimizerPasses.Phase;
 import io.nyala.optimizer.planner.OptimizerPasses.Trigger;
@@ -78,8 +80,12 @@ public final class QueryPlanner {
         runPhases(OptimizerPasses.NORMALIZATION);
         runPhases(OptimizerPasses.OPTIMIZATION);
         PlannedQuery query = new Fragmenter(state).createFragments(plan);
+        List<KeyQuery> keyQueries = KeyQueryPlanner.planKeyQueries(plan, state);
         assert PlanValidator.validateFragments(query.plan());
-        return query;
+        assert keyQueries.stream()
+                .allMatch(keyQuery ->
+                        PlanValidator.validateFragments(keyQuery.getQuery().plan()));
+        return query.withKeyQueries(keyQueries);
     }
 
     private void runPhases(List<Phase> phases) {

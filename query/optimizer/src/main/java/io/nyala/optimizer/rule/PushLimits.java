@@ -4,10 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
@@ -17,13 +21,22 @@ import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a limit over a sort into a TopN, and bounds the inputs of unions and outer joins below a limit. */
 public final class PushLimits implements OptimizerRule {
     /** Above this, the heap of a TopN is slower than a full sort. */
     private static final long MAX_TOP_ROW_COUNT = 1_000_000;
+
+    private final PlanningContext context;
+
+    public PushLimits(PlanningContext context) {
+        this.context = context;
+    }
 
     @Override
     public PlanNode rewritePlan(PlanNode root) {
@@ -31,7 +44,7 @@ public final class PushLimits implements OptimizerRule {
         return PlanTraversal.rewriteInputs(node, this::rewritePlan);
     }
 
-    private static PlanNode pushLimit(Limit limit) {
+    private PlanNode pushLimit(Limit limit) {
         if (limit.rowCount() > MAX_TOP_ROW_COUNT - limit.offset()) {
             return limit;
         }
@@ -56,7 +69,7 @@ public final class PushLimits implements OptimizerRule {
         };
     }
 
-    private static PlanNode pushTopN(PlanNode input, List<SortKey> keys, long rowCount) {
+    private PlanNode pushTopN(PlanNode input, List<SortKey> keys, long rowCount) {
         List<Column> sortColumns = NodeExpressions.getSortColumns(keys);
         if (input instanceof Project project) {
             Map<Column, Expression> assignments = Plans.getAssignments(project);
@@ -70,6 +83,10 @@ public final class PushLimits implements OptimizerRule {
                 return PlanTraversal.replaceInput(project, pushTopN(project.input(), inputKeys, rowCount));
             }
         }
+        Project averages = deferAverages(input, new HashSet<>(sortColumns));
+        if (averages != null) {
+            return pushTopN(averages, keys, rowCount);
+        }
         if (input instanceof SecurityBarrier barrier) {
             return PlanTraversal.replaceInput(barrier, pushTopN(barrier.input(), keys, rowCount));
         }
@@ -79,6 +96,23 @@ public final class PushLimits implements OptimizerRule {
             return new TopN(replaceLeft(join, pushTopN(join.left(), keys, rowCount)), keys, rowCount);
         }
         return new TopN(input, keys, rowCount);
+    }
+
+    /** Returns node, an aggregate with or without HAVING, as a Project of the averages that only the result needs. */
+    private @Nullable Project deferAverages(PlanNode node, Set<Column> neededColumns) {
+        if (node instanceof Filter filter) {
+            Expressions.collectColumns(filter.condition(), neededColumns);
+            Project averages = deferAverages(filter.input(), neededColumns);
+            return averages == null
+                    ? null
+                    : new Project(
+                            new Filter(averages.input(), filter.condition()),
+                            averages.outputs(),
+                            averages.expressions());
+        }
+        return node instanceof Aggregate aggregate
+                ? DeferredAverages.splitAverages(aggregate, neededColumns, context)
+                : null;
     }
 
     private static PlanNode replaceLeft(Join join, PlanNode left) {

@@ -7,9 +7,11 @@ import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.PlanCost;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanTraversal;
 
 /** The services and caches that the passes of one statement share. */
@@ -39,6 +41,14 @@ public record PlanningState(
     /** Like PlanProperties.readsWorkTable, in constant time for a statement without recursion. */
     public boolean readsWorkTable(PlanNode node) {
         return hasRecursion && PlanProperties.readsWorkTable(node);
+    }
+
+    /** Whether the probe rows of join, whose build side has been chosen, are expected to cross an exchange. */
+    public boolean isShuffled(Join join) {
+        return !Plans.isLeftDriven(join.kind())
+                || (!join.keys().isEmpty()
+                        && !costModel.prefersBroadcast(
+                                estimator.estimateNode(join.left()), estimator.estimateNode(join.right())));
     }
 
     public ColumnAllocator getAllocator() {

@@ -17,6 +17,8 @@ import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.RankFilter;
+import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.SortKey;
@@ -178,6 +180,28 @@ public final class Plans {
     /** Whether a join of this kind emits each left row at least once, and no row without one. */
     public static boolean keepsEveryLeftRow(JoinKind kind) {
         return kind == JoinKind.LEFT || kind == JoinKind.SINGLE || kind == JoinKind.MARK || kind == JoinKind.ASOF;
+    }
+
+    /** Whether node needs the rows with equal keys on one node, or is the first step of an operator that does. */
+    public static boolean groupsRows(Unary node) {
+        return node instanceof Aggregate || node instanceof Window || node instanceof RankFilter;
+    }
+
+    /**
+     * Returns the column of input to which a condition on column, an output of join, can be copied, or null. The
+     * condition must reject NULL: a row that loses its partner is then padded with NULL or has a rejected key.
+     */
+    public static @Nullable Column findInputKey(Join join, PlanNode input, Column column) {
+        List<Column> equivalents = new ArrayList<>(List.of(column));
+        for (JoinKey key : join.keys()) {
+            if (key.nullMatching() == NullMatching.NEVER
+                    && (key.left().equals(column) || key.right().equals(column))) {
+                equivalents.addAll(List.of(key.left(), key.right()));
+            }
+        }
+        equivalents.retainAll(input.getOutputColumns());
+        equivalents.removeIf(equivalent -> input == join.right() && !join.canFilterRightBy(equivalent));
+        return equivalents.isEmpty() ? null : equivalents.getFirst();
     }
 
     private static boolean hasNullAwareKey(Join join) {

@@ -1,0 +1,112 @@
+package io.nyala.optimizer.keyquery;
+
+import static io.nyala.function.expression.Expressions.combineConjuncts;
+
+import io.nyala.function.FunctionRegistry;
+import io.nyala.function.TypeCoercion;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression.Or;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.DataType;
+import java.util.List;
+
+/** How a key query summarizes one column, and which condition on a scan's column follows from its rows. */
+sealed interface KeyCondition {
+    /** Returns the key query over values, which emits exactly one column. */
+    PlanNode createQuery(PlanNode values, ColumnAllocator allocator);
+
+    /** @param type the type of the summarized column */
+    Expression createCondition(Column target, DataType type, List<List<Object>> rows);
+
+    /** The target equals one of the values. */
+    record Membership() implements KeyCondition {
+        static final int MAX_VALUE_COUNT = 10_000;
+
+        @Override
+        public PlanNode createQuery(PlanNode values, ColumnAllocator allocator) {
+            return new Limit(Plans.createDistinct(values, values.getOutputColumns()), 0, MAX_VALUE_COUNT + 1);
+        }
+
+        @Override
+        public Expression createCondition(Column target, DataType type, List<List<Object>> rows) {
+            if (rows.size() > MAX_VALUE_COUNT) {
+                return Literal.TRUE;
+            }
+            List<Expression> values = rows.stream()
+                    .filter(row -> row.getFirst() != null)
+                    .<Expression>map(row -> new Literal(row.getFirst(), type))
+                    .toList();
+            return values.isEmpty() ? Literal.FALSE : TypeCoercion.buildInList(target, values);
+        }
+    }
+
+    /** "target operator value" is true for one of the values. */
+    record Range(ComparisonOperator operator) implements KeyCondition {
+        @Override
+        public PlanNode createQuery(PlanNode values, ColumnAllocator allocator) {
+            Column value = values.getOutputColumns().getFirst();
+            List<AggregateCall> calls = Plans.mapList(
+                    List.of("min", "max"),
+                    name -> Plans.createAggregateCall(
+                            name,
+                            List.of(value),
+                            null,
+                            allocator.allocateColumn(
+                                    name,
+                                    FunctionRegistry.getAggregate(name, List.of(value.type()))
+                                            .getResultType())));
+            return new Aggregate(values, List.of(), calls, AggregateStep.SINGLE);
+        }
+
+        @Override
+        public Expression createCondition(Column target, DataType type, List<List<Object>> rows) {
+            Literal minimum = new Literal(rows.getFirst().getFirst(), type);
+            Literal maximum = new Literal(rows.getFirst().getLast(), type);
+            return switch (operator) {
+                case GREATER, GREATER_OR_EQUAL -> TypeCoercion.buildComparison(operator, target, minimum);
+                case LESS, LESS_OR_EQUAL -> TypeCoercion.buildComparison(operator, target, maximum);
+                case EQUAL ->
+                    combineConjuncts(List.of(
+                            TypeCoercion.buildComparison(ComparisonOperator.GREATER_OR_EQUAL, target, minimum),
+                            TypeCoercion.buildComparison(ComparisonOperator.LESS_OR_EQUAL, target, maximum)));
+                case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> Literal.TRUE;
+            };
+        }
+    }
+
+    /** The target does not sort after the last of the first rowCount values in the order of key. */
+    record Threshold(SortKey key, long rowCount) implements KeyCondition {
+        @Override
+        public PlanNode createQuery(PlanNode values, ColumnAllocator allocator) {
+            return new TopN(values, List.of(key), rowCount);
+        }
+
+        @Override
+        public Expression createCondition(Column target, DataType type, List<List<Object>> rows) {
+            if (rows.isEmpty()) {
+                return Literal.FALSE;
+            }
+            Object last = rows.getLast().getFirst();
+            if (last == null) {
+                return key.isNullsFirst() ? new Expression.IsNull(target) : Literal.TRUE;
+            }
+            Expression bound = new Comparison(
+                    key.isDescending() ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL,
+                    target,
+                    new Literal(last, type));
+            return rows.getFirst().getFirst() == null ? new Or(List.of(bound, new Expression.IsNull(target))) : bound;
+        }
+    }
+}
