@@ -18,8 +18,14 @@ import java.util.function.Consumer;
 
 /** Runs the fragments that coordinators assign to this worker, and drops those of a coordinator that has gone. */
 public final class FragmentHost {
+    private record Key(long attemptId, int backupId) {
+        static Key of(AttemptReference reference) {
+            return new Key(reference.getAttemptId(), reference.getBackupId());
+        }
+    }
+
     private final HostServices services;
-    private final Map<Long, HostedAttempt> attempts = new ConcurrentHashMap<>();
+    private final Map<Key, HostedAttempt> attempts = new ConcurrentHashMap<>();
     private final LongAdder receivedStartCount = new LongAdder();
 
     /** Registers its message handlers with the transport of services. */
@@ -27,25 +33,31 @@ public final class FragmentHost {
         this.services = services;
         RpcTransport transport = services.transport();
         transport.registerHandler(MessageTypes.START, this::receiveStart);
-        transport.registerHandler(MessageTypes.CANCEL, message -> cancelAttempt(getAttemptId(message)));
+        transport.registerHandler(
+                MessageTypes.CANCEL, message -> cancelAttempt(message.parsePayload(AttemptReference.parser())));
         transport.registerHandler(MessageTypes.PROBE, message -> {
-            HostedAttempt attempt = attempts.get(getAttemptId(message));
+            HostedAttempt attempt = attempts.get(Key.of(message.parsePayload(AttemptReference.parser())));
             message.respond(attempt == null ? NodeStatistics.getDefaultInstance() : attempt.getStatistics());
         });
     }
 
     /** Starts the coordinator's own fragments on the calling thread. */
     public void startLocally(NodeAssignment assignment, ExchangeSink resultSink, Consumer<NodeReport> reporter) {
-        addAttempt(assignment.attemptId(), assignment.queryId(), 0, services.getLocalName(), reporter)
+        addAttempt(new Key(assignment.attemptId(), 0), assignment.queryId(), 0, services.getLocalName(), reporter)
                 .startFragments(() -> assignment, resultSink);
     }
 
-    public void cancelAttempt(long attemptId) {
-        HostedAttempt attempt = attempts.get(attemptId);
+    /** Starts a backup scan of the coordinator's own query on the calling thread. */
+    public void startBackupLocally(StartRequest start, Consumer<NodeReport> reporter) {
+        startFragments(addAttempt(start, services.getLocalName(), reporter), start);
+    }
+
+    public void cancelAttempt(AttemptReference reference) {
+        HostedAttempt attempt = attempts.get(Key.of(reference));
         if (attempt != null) {
             attempt.cancelAttempt();
-        } else {
-            services.exchange().endAttempt(attemptId);
+        } else if (reference.getBackupId() == 0) {
+            services.exchange().endAttempt(reference.getAttemptId());
         }
     }
 
@@ -75,12 +87,8 @@ public final class FragmentHost {
         StartRequest start = message.parsePayload(StartRequest.parser());
         Connection connection = message.getConnection();
         receivedStartCount.increment();
-        HostedAttempt attempt = addAttempt(
-                start.getAttemptId(),
-                start.getQueryId(),
-                start.getNodeIndex(),
-                message.getSender().name(),
-                report -> connection.send(MessageTypes.REPORT, report));
+        HostedAttempt attempt =
+                addAttempt(start, message.getSender().name(), report -> connection.send(MessageTypes.REPORT, report));
         Registration watch = connection.watch();
         Registration closeListener = connection.addCloseListener(_ -> attempt.cancelAttempt());
         attempt.getEndFuture().thenRun(() -> {
@@ -88,20 +96,24 @@ public final class FragmentHost {
             closeListener.close();
         });
         // Decoding a plan can load classes and takes time in proportion to the files, so it leaves the control loop.
-        services.decoder()
-                .execute(() ->
-                        attempt.startFragments(() -> StartDecoder.decodeStart(start, services.getLocalName()), null));
+        services.decoder().execute(() -> startFragments(attempt, start));
+    }
+
+    private void startFragments(HostedAttempt attempt, StartRequest start) {
+        attempt.startFragments(() -> StartDecoder.decodeStart(start, services.getLocalName()), null);
+    }
+
+    private HostedAttempt addAttempt(StartRequest start, String coordinatorName, Consumer<NodeReport> reporter) {
+        Key key = new Key(start.getAttemptId(), start.getBackup().getBackupId());
+        return addAttempt(key, start.getQueryId(), start.getNodeIndex(), coordinatorName, reporter);
     }
 
     private HostedAttempt addAttempt(
-            long attemptId, String queryId, int nodeIndex, String coordinatorName, Consumer<NodeReport> reporter) {
-        HostedAttempt attempt = new HostedAttempt(services, attemptId, queryId, nodeIndex, coordinatorName, reporter);
-        attempts.put(attemptId, attempt);
-        attempt.getEndFuture().thenRun(() -> attempts.remove(attemptId));
+            Key key, String queryId, int nodeIndex, String coordinatorName, Consumer<NodeReport> reporter) {
+        HostedAttempt attempt = new HostedAttempt(
+                services, key.attemptId(), key.backupId(), queryId, nodeIndex, coordinatorName, reporter);
+        attempts.put(key, attempt);
+        attempt.getEndFuture().thenRun(() -> attempts.remove(key));
         return attempt;
-    }
-
-    private static long getAttemptId(InboundMessage message) {
-        return message.parsePayload(AttemptReference.parser()).getAttemptId();
     }
 }

@@ -15,8 +15,10 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.worker.NodeAssignment.FragmentWork;
 import io.nyala.worker.exchange.Endpoint;
+import io.nyala.worker.exchange.FileTally;
 import io.nyala.worker.exchange.Outbox;
 import io.nyala.worker.exchange.StreamListener;
+import io.nyala.worker.exchange.StreamSource;
 import io.nyala.worker.proto.Failure;
 import io.nyala.worker.proto.FragmentProfile;
 import io.nyala.worker.proto.Frame;
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class HostedAttempt implements StreamListener {
     private final HostServices host;
     private final long attemptId;
+    /** 0 unless this is a backup scan, which has no inboxes. */
+    private final int backupId;
+
     private final String queryId;
     private final int nodeIndex;
     private final String coordinatorName;
@@ -47,6 +52,7 @@ final class HostedAttempt implements StreamListener {
     private final List<Frame> inlineFrames = new ArrayList<>();
     private final BitSet scanningFragmentIds = new BitSet();
     private int unfinishedOutputCount;
+    private int undeliveredScanCount;
     private long setupNanos;
     private long meteredNanos;
     private boolean isProfiled;
@@ -56,6 +62,7 @@ final class HostedAttempt implements StreamListener {
     HostedAttempt(
             HostServices host,
             long attemptId,
+            int backupId,
             String queryId,
             int nodeIndex,
             String coordinatorName,
@@ -64,6 +71,7 @@ final class HostedAttempt implements StreamListener {
         this.arrivalNanos = host.getNanos();
         this.queryId = queryId;
         this.attemptId = attemptId;
+        this.backupId = backupId;
         this.nodeIndex = nodeIndex;
         this.coordinatorName = coordinatorName;
         this.reporter = reporter;
@@ -77,7 +85,7 @@ final class HostedAttempt implements StreamListener {
     /** @param resultSink the output of the root fragment, on the coordinator */
     void startFragments(Supplier<NodeAssignment> assignmentSource, @Nullable ExchangeSink resultSink) {
         try {
-            if (!host.exchange().startAttempt(attemptId)) {
+            if (backupId == 0 && !host.exchange().startAttempt(attemptId)) {
                 throw new NyalaException(
                         SqlState.CONNECTION_FAILURE, "the start message arrived after its attempt had ended");
             }
@@ -158,14 +166,11 @@ final class HostedAttempt implements StreamListener {
 
     /** The last fragment's frames wait for the completion report. Others cannot: this node may depend on them. */
     @Override
-    public void finishFragmentOutput() {
-        NodeReport report;
-        synchronized (this) {
-            if (--unfinishedOutputCount == 0 || inlineFrames.isEmpty() || isEnded) {
-                return;
-            }
-            report = takeInlineFrames().build();
-            reporter.accept(report);
+    public synchronized void finishFragmentOutput(boolean isReplaceable) {
+        boolean areScansDelivered = isReplaceable && --undeliveredScanCount == 0 && backupId == 0;
+        if (--unfinishedOutputCount > 0 && (areScansDelivered || !inlineFrames.isEmpty()) && !isEnded) {
+            reporter.accept(
+                    takeInlineFrames().setAreScansDelivered(areScansDelivered).build());
         }
     }
 
@@ -187,7 +192,8 @@ final class HostedAttempt implements StreamListener {
                                 .openSource(
                                         attemptId,
                                         source.fragmentId(),
-                                        assignment.nodeCounts().get(source.fragmentId())));
+                                        assignment.nodeCounts().get(source.fragmentId()),
+                                        assignment.fileTallies().get(source.fragmentId())));
             } else if (node instanceof TableScan scan) {
                 splits.put(scan.scanId(), assignment.splitsByScanId().getOrDefault(scan.scanId(), List.of()));
             }
@@ -201,16 +207,26 @@ final class HostedAttempt implements StreamListener {
 
     private Outbox openOutbox(NodeAssignment assignment, FragmentWork work) {
         int fragmentId = work.fragment().id();
-        Outbox outbox = host.exchange()
-                .openOutbox(
-                        attemptId,
-                        fragmentId,
-                        nodeIndex,
-                        assignment.nodeCounts().get(fragmentId),
-                        work.receivers(),
-                        this);
+        FileTally files = FileTally.EMPTY;
+        for (TableScan scan : PlanTraversal.findNodes(work.fragment().root(), TableScan.class)) {
+            if (!scan.isReplicated()) {
+                for (ScanSplit split : assignment.splitsByScanId().getOrDefault(scan.scanId(), List.of())) {
+                    files = files.add(FileTally.of(scan.scanId(), split.file().fileId()));
+                }
+            }
+        }
+        StreamSource source = new StreamSource(
+                attemptId,
+                fragmentId,
+                nodeIndex,
+                assignment.nodeCounts().get(fragmentId),
+                files,
+                work.isReplaceable(),
+                assignment.backup());
+        Outbox outbox = host.exchange().openOutbox(source, work.receivers(), this);
         synchronized (this) {
             outboxes.add(outbox);
+            undeliveredScanCount += work.isReplaceable() ? 1 : 0;
             scanningFragmentIds.set(fragmentId, work.fragment().placement() == Fragment.Placement.SOURCE);
         }
         return outbox;
@@ -267,7 +283,9 @@ final class HostedAttempt implements StreamListener {
         if (startedHandle != null && !startedHandle.getCompletionFuture().isDone()) {
             startedHandle.cancelQuery(new NyalaException(SqlState.QUERY_CANCELED, "the query attempt has ended"));
         }
-        host.exchange().endAttempt(attemptId);
+        if (backupId == 0) {
+            host.exchange().endAttempt(attemptId);
+        }
         endFuture.complete(null);
     }
 
@@ -284,7 +302,10 @@ final class HostedAttempt implements StreamListener {
     }
 
     private NodeReport.Builder createReport() {
-        return NodeReport.newBuilder().setAttemptId(attemptId).setNodeIndex(nodeIndex);
+        return NodeReport.newBuilder()
+                .setAttemptId(attemptId)
+                .setNodeIndex(nodeIndex)
+                .setBackupId(backupId);
     }
 
     private FragmentProfile createProfile(FragmentStatistics fragment, boolean includesOperators) {

@@ -6,6 +6,8 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.FileIds;
 import io.nyala.plan.Fragment;
 import io.nyala.worker.exchange.Endpoint;
+import io.nyala.worker.exchange.FileTally;
+import io.nyala.worker.proto.BackupSpec;
 import io.nyala.worker.proto.ResourceRequest;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * One node's part of an attempt.
  *
  * @param nodeCounts the number of nodes that run each fragment of the plan, by fragment id
+ * @param fileTallies the files that all those nodes scan, by fragment id
+ * @param backup null unless this is a backup scan for the node nodeIndex
  * @param writeId 0 unless the plan writes files
  */
 public record NodeAssignment(
@@ -28,10 +32,12 @@ public record NodeAssignment(
         boolean isProfiled,
         ResourceRequest resources,
         List<Integer> nodeCounts,
+        List<FileTally> fileTallies,
+        @Nullable BackupSpec backup,
         List<FragmentWork> fragments,
         Map<Integer, List<ScanSplit>> splitsByScanId) {
     /** @param receivers empty for the root fragment */
-    public record FragmentWork(Fragment fragment, List<Endpoint> receivers) {}
+    public record FragmentWork(Fragment fragment, List<Endpoint> receivers, boolean isReplaceable) {}
 
     /** Gives each node an equal share of the write's file ids. */
     @Nullable

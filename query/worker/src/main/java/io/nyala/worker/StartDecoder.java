@@ -9,6 +9,7 @@ import io.nyala.plan.PlanCodec;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.worker.NodeAssignment.FragmentWork;
 import io.nyala.worker.exchange.Endpoint;
+import io.nyala.worker.exchange.FileTally;
 import io.nyala.worker.proto.FragmentSpec;
 import io.nyala.worker.proto.ScanSpec;
 import io.nyala.worker.proto.StartRequest;
@@ -33,7 +34,8 @@ public final class StartDecoder {
                             receiver.getIncarnation(),
                             new NodeAddress(receiver.getHost(), receiver.getPort())))
                     .toList();
-            fragments.add(new FragmentWork(PlanCodec.decodeFragment(spec.getPlan()), receivers));
+            fragments.add(
+                    new FragmentWork(PlanCodec.decodeFragment(spec.getPlan()), receivers, spec.getIsReplaceable()));
         }
         Map<Integer, List<ScanSplit>> splits = new HashMap<>();
         start.getScansList().forEach(scan -> splits.put(scan.getScanId(), decodeSplits(scan, localName)));
@@ -51,10 +53,17 @@ public final class StartDecoder {
                 start.getInstancesPerNode(),
                 start.getWriteId(),
                 start.getIsProfiled(),
-                start.getResources(),
+                // The output of a backup scan is bounded, so it needs no permit.
+                start.hasBackup()
+                        ? start.getResources().toBuilder().clearAdmission().build()
+                        : start.getResources(),
                 start.getFragmentsList().stream()
                         .map(FragmentSpec::getNodeCount)
                         .toList(),
+                start.getFragmentsList().stream()
+                        .map(spec -> new FileTally(spec.getFileCount(), spec.getFileDigest()))
+                        .toList(),
+                start.hasBackup() ? start.getBackup() : null,
                 fragments,
                 splits);
     }

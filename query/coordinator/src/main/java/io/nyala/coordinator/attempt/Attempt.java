@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.AttemptProfile.NodeProfile;
+import io.nyala.coordinator.schedule.Exclusions;
 import io.nyala.coordinator.schedule.Participant;
 import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.coordinator.spool.ResultSpool;
@@ -61,6 +62,9 @@ final class Attempt {
     private final Schedule schedule;
     private final List<Node> nodes;
     private final LatenessDetector lateness;
+    private final StartEncoder encoder;
+    private final ScanTracker scans = new ScanTracker();
+    private final BackupScans backups;
     private final long startNanos;
     private Registration reportRoute = () -> {};
     /** Slows the clock of lateness. In a busy cluster a second attempt would meet other late nodes, and add to the load. */
@@ -85,6 +89,8 @@ final class Attempt {
         this.writeId = writeId;
         this.spool = environment.spoolFactory().get();
         this.startNanos = runtime.getNanos();
+        this.encoder = new StartEncoder(attemptId, writeId, environment.queryId(), request, schedule);
+        this.backups = new BackupScans(runtime, environment, request, schedule, encoder, attemptId);
         this.tailFactor = runtime.getTailFactor();
         this.nodes = schedule.participants().stream()
                 .map(participant -> new Node(participant.getWorker()))
@@ -115,9 +121,13 @@ final class Attempt {
     /** Sends every start message without waiting for any reply, and then starts the local fragments. */
     void dispatchFragments() {
         reportRoute = runtime.registerAttempt(attemptId, this);
-        StartEncoder encoder = new StartEncoder(attemptId, writeId, environment.queryId(), request, schedule);
         for (int nodeIndex = 1; nodeIndex < nodes.size() && outcome == null; nodeIndex++) {
             sendStart(nodes.get(nodeIndex), encoder.encodeStart(nodeIndex));
+            Participant participant = schedule.participants().get(nodeIndex);
+            if (participant.getReplaceableWorkNanos() > 0) {
+                scans.addScan(nodeIndex, participant.getReplaceableWorkNanos(), getElapsedNanos());
+                runtime.getBackupBudget().recordWork(BackupScans.getCostNanos(participant));
+            }
         }
         dispatchNanos = getElapsedNanos();
         if (outcome == null) {
@@ -152,6 +162,23 @@ final class Attempt {
         pausedNanos += nanos;
     }
 
+    /** Gives the files of each late node also to other replicas, outside exclusions. */
+    void startDueBackups(Exclusions exclusions) {
+        List<Integer> lateIndexes = scans.takeLateNodes(getElapsedNanos() - pausedNanos);
+        if (lateIndexes.isEmpty()) {
+            return;
+        }
+        Exclusions backupExclusions = exclusions.createCopy();
+        for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
+            if (scans.isPending(nodeIndex)) {
+                backupExclusions.avoidWorker(getWorker(nodeIndex).name());
+            }
+        }
+        for (int nodeIndex : lateIndexes) {
+            backups.startGroup(nodeIndex, backupExclusions.createCopy());
+        }
+    }
+
     /** Probes the nodes that are due, and returns those that are late. */
     LatenessDetector.LateNodes checkLateness() {
         for (int nodeIndex : lateness.takeDueProbes(getLatenessNanos(getElapsedNanos()))) {
@@ -174,7 +201,8 @@ final class Attempt {
                 profiles.add(node.profile);
             }
         }
-        return new AttemptProfile(nodes.size(), dispatchNanos, executionNanos, profiles);
+        return new AttemptProfile(
+                nodes.size(), dispatchNanos, executionNanos, profiles, backups.getScanCount(), backups.getCpuNanos());
     }
 
     /** Cancels whatever still runs, without waiting. The spool stays open. */
@@ -186,7 +214,8 @@ final class Attempt {
             }
             completeNode(node);
         }
-        runtime.getHost().cancelAttempt(attemptId);
+        backups.cancelScans();
+        runtime.getHost().cancelAttempt(createReference());
     }
 
     private void sendStart(Node node, ByteBuf payload) {
@@ -203,7 +232,17 @@ final class Attempt {
     }
 
     private void handleReport(NodeReport report, long elapsedNanos) {
+        if (report.getBackupId() != 0) {
+            if (backups.recordReport(report, elapsedNanos)) {
+                scans.recordReplacement(report.getNodeIndex());
+                lateness.recordReplacement(report.getNodeIndex(), getLatenessNanos(elapsedNanos));
+            }
+            return;
+        }
         Node node = nodes.get(report.getNodeIndex());
+        if (report.hasStatistics() || report.getAreScansDelivered()) {
+            scans.recordDelivery(report.getNodeIndex(), elapsedNanos - pausedNanos);
+        }
         if (report.hasStatistics()) {
             long arrivalNanos = elapsedNanos - report.getStatistics().getElapsedNanos();
             node.profile = new NodeProfile(node.worker.name(), arrivalNanos, report.getStatistics());

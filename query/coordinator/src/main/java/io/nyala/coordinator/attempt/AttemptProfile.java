@@ -20,7 +20,13 @@ import java.util.stream.Stream;
  *
  * @param nodes the participants that had reported when the attempt ended
  */
-public record AttemptProfile(int nodeCount, long dispatchNanos, long executionNanos, List<NodeProfile> nodes)
+public record AttemptProfile(
+        int nodeCount,
+        long dispatchNanos,
+        long executionNanos,
+        List<NodeProfile> nodes,
+        int backupScanCount,
+        long backupCpuNanos)
         implements PlanPrinter.Annotations {
     /**
      * @param arrivalNanos when the node received its start message, from the start of dispatch. It includes the
@@ -39,6 +45,8 @@ public record AttemptProfile(int nodeCount, long dispatchNanos, long executionNa
     /** Copies the totals into the query's row of system.queries. */
     void copyTotals(QueryInfo.Builder info) {
         info.setNodeCount(nodeCount)
+                .setBackupScanCount(backupScanCount)
+                .setCpuNanos(info.getCpuNanos() + backupCpuNanos)
                 .setDispatchNanos(dispatchNanos)
                 .setExecutionNanos(executionNanos)
                 .setFirstInstanceStartNanos(nodes.stream()

@@ -1,12 +1,9 @@
 package io.nyala.coordinator.attempt;
 
 import io.netty.buffer.ByteBuf;
-import io.nyala.coordinator.admission.HedgeBudget;
 import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.schedule.Exclusions;
-import io.nyala.coordinator.schedule.FragmentScheduler;
 import io.nyala.coordinator.schedule.PeerLatencies;
-import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.coordinator.schedule.SchedulingInput;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
@@ -33,7 +30,11 @@ public final class AttemptRuntime {
     private final FragmentHost host;
     private final int processorCount;
     private final DispatchLog dispatchLog = new DispatchLog();
-    private final HedgeBudget hedgeBudget = new HedgeBudget();
+    /** Counts attempts. */
+    private final TokenBucket hedgeBudget = new TokenBucket(0.1, 5);
+    /** Counts nanoseconds of estimated work. */
+    private final TokenBucket backupBudget = new TokenBucket(0.15, 500_000_000);
+
     private final PeerLatencies latencies;
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
     private volatile double tailFactor = 1;
@@ -56,9 +57,8 @@ public final class AttemptRuntime {
         tailFactor = LoadMeter.estimateTailFactor(view);
     }
 
-    /** Throws CANNOT_CONNECT_NOW if a file has no usable replica. */
-    Schedule createSchedule(QueryRequest request, Exclusions exclusions, RandomGenerator random) {
-        SchedulingInput input = new SchedulingInput(
+    SchedulingInput createSchedulingInput(QueryRequest request, Exclusions exclusions, RandomGenerator random) {
+        return new SchedulingInput(
                 membership.getView(),
                 membership.getLocalWorker(),
                 replicaSetId -> request.snapshot().getReplicaSet(replicaSetId).workerNames(),
@@ -67,11 +67,8 @@ public final class AttemptRuntime {
                 latencies,
                 processorCount,
                 request.options().nodeOpeningMicros() * 1000L,
+                request.allowsRepeatedWork(),
                 random);
-        return FragmentScheduler.createSchedule(
-                request.query().plan(),
-                scanId -> request.query().scans().get(scanId).files(),
-                input);
     }
 
     /** Returns the connection that carries payload, or null after releasing payload if worker is marked dead (P4). */
@@ -119,7 +116,11 @@ public final class AttemptRuntime {
         return host;
     }
 
-    HedgeBudget getHedgeBudget() {
+    TokenBucket getBackupBudget() {
+        return backupBudget;
+    }
+
+    TokenBucket getHedgeBudget() {
         return hedgeBudget;
     }
 

@@ -30,6 +30,7 @@ final class LatenessDetector {
         long probeSentNanos = -1;
         long nextProbeNanos = PROBE_DELAY_NANOS;
         long queuedNanos;
+        long exemptUntilNanos;
         boolean isFinished;
     }
 
@@ -53,6 +54,11 @@ final class LatenessDetector {
         recordProgress(nodeIndex, nowNanos, true, 0);
         nodes.get(nodeIndex).isFinished = true;
         lastReportNanos = nowNanos;
+    }
+
+    /** Records that backup scans have sent the node's output. If a receiver still needs the node, it is late again. */
+    void recordReplacement(int nodeIndex, long nowNanos) {
+        nodes.get(nodeIndex).exemptUntilNanos = nowNanos + PROBE_TIMEOUT_NANOS + toleranceNanos;
     }
 
     /** Records the answer to a probe. Probes of a responsive node thin out as the attempt gets older. */
@@ -94,7 +100,7 @@ final class LatenessDetector {
         List<Integer> slowIndexes = new ArrayList<>();
         for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
             Node node = nodes.get(nodeIndex);
-            if (node.isFinished) {
+            if (node.isFinished || nowNanos < node.exemptUntilNanos) {
                 continue;
             }
             if (node.probeSentNanos >= 0 && nowNanos - node.probeSentNanos >= PROBE_TIMEOUT_NANOS + toleranceNanos) {

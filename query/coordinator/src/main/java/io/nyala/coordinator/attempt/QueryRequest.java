@@ -48,6 +48,11 @@ public record QueryRequest(
         return new QueryRequest(query, snapshot, replicaConfirmations, context, options, writeOpener, newResources);
     }
 
+    /** Whether second attempts and backup scans may run beside the first attempt. */
+    boolean allowsRepeatedWork() {
+        return options.isHedgingEnabled() && options.maxAttemptCount() > 1 && !isWrite();
+    }
+
     boolean isWrite() {
         for (Fragment fragment : query.plan().fragments()) {
             if (PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance)) {

@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.attempt.Attempt.Outcome;
 import io.nyala.coordinator.schedule.Exclusions;
+import io.nyala.coordinator.schedule.FragmentScheduler;
 import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
@@ -27,7 +28,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class QuerySupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QuerySupervisor.class);
-    private static final long TICK_NANOS = 40_000_000;
+    /** No node is late sooner, so most short queries end without a tick. */
+    private static final long FIRST_TICK_NANOS = 15_000_000;
+
+    private static final long MIN_TICK_NANOS = 5_000_000;
+    private static final long MAX_TICK_NANOS = 40_000_000;
     /** Workers that fail together, such as a rack, are not found at the same moment, and each would cost an attempt. */
     private static final long REPEATED_FAILURE_DELAY_NANOS = 1_000_000_000;
 
@@ -40,6 +45,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private final QueryEnvironment environment;
     private final QueryRequest request;
     private final boolean isWrite;
+    private final boolean allowsRepeatedWork;
     private final Exclusions exclusions = new Exclusions();
     private final List<Attempt> attempts = new ArrayList<>(2);
     private final Set<String> lateWorkerNames = new HashSet<>();
@@ -49,6 +55,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private int attemptCount;
     private int nodeCount;
     private long lastSilenceNanos;
+    private long lastStartNanos;
     private long lastPollNanos;
 
     public QuerySupervisor(AttemptRuntime runtime, QueryEnvironment environment, QueryRequest request) {
@@ -56,24 +63,28 @@ public final class QuerySupervisor implements AutoCloseable {
         this.environment = environment;
         this.request = request;
         this.isWrite = request.isWrite();
+        this.allowsRepeatedWork = request.allowsRepeatedWork();
         this.lastSilenceNanos = runtime.getNanos() - REPEATED_SILENCE_NANOS;
     }
 
     /** Returns a placement that avoids the faults seen so far, or throws CANNOT_CONNECT_NOW if there is none. */
     public Schedule createSchedule() {
-        return runtime.createSchedule(request, exclusions, environment.random());
+        return FragmentScheduler.createSchedule(
+                request.query().plan(),
+                scanId -> request.query().scans().get(scanId).files(),
+                runtime.createSchedulingInput(request, exclusions, environment.random()));
     }
 
     /** Starts the first attempt. */
     public void startQuery(Schedule schedule) {
-        runtime.getHedgeBudget().recordQuery();
+        runtime.getHedgeBudget().recordWork(1);
         startAttempt(schedule);
     }
 
     /** Acts on the events and the time so far. Returns null while the query runs, and throws its error if it failed. */
     public @Nullable QueryResult pollResult() {
         long nowNanos = runtime.getNanos();
-        long pausedNanos = nowNanos - lastPollNanos - 2 * TICK_NANOS;
+        long pausedNanos = nowNanos - lastPollNanos - getTickNanos() * 2;
         if (pausedNanos > 0) {
             attempts.forEach(attempt -> attempt.recordPause(pausedNanos));
         }
@@ -89,7 +100,8 @@ public final class QuerySupervisor implements AutoCloseable {
                     request.options().isProfiled() && !winner.hasAllStatistics() && nowNanos - profileDeadlineNanos < 0;
             return awaitsProfile ? null : takeResult(winner);
         }
-        if (!attempts.isEmpty()) {
+        if (!attempts.isEmpty() && allowsRepeatedWork) {
+            attempts.forEach(attempt -> attempt.startDueBackups(exclusions));
             hedgeIfLate(attempts.getLast());
         }
         return null;
@@ -97,7 +109,11 @@ public final class QuerySupervisor implements AutoCloseable {
 
     /** Returns the longest delay until the next call of pollResult. */
     public long getTickNanos() {
-        return TICK_NANOS;
+        if (!allowsRepeatedWork || attempts.isEmpty()) {
+            return MAX_TICK_NANOS;
+        }
+        long ageNanos = lastPollNanos - lastStartNanos;
+        return Math.clamp(Math.max(FIRST_TICK_NANOS - ageNanos, ageNanos / 16), MIN_TICK_NANOS, MAX_TICK_NANOS);
     }
 
     public int getAttemptCount() {
@@ -202,7 +218,7 @@ public final class QuerySupervisor implements AutoCloseable {
     }
 
     private void hedgeIfLate(Attempt attempt) {
-        if (isWrite || !request.options().isHedgingEnabled() || !hasAttemptForHedge()) {
+        if (!hasAttemptForHedge()) {
             return;
         }
         LatenessDetector.LateNodes lateNodes = attempt.checkLateness();
@@ -232,7 +248,7 @@ public final class QuerySupervisor implements AutoCloseable {
             return;
         }
         if (names.stream().noneMatch(schedule::dependsOnWorker)
-                && runtime.getHedgeBudget().acquireToken()) {
+                && runtime.getHedgeBudget().acquireTokens(1)) {
             LOG.info("Query {} starts another attempt without the late workers {}", environment.queryId(), names);
             startAttempt(schedule);
         }
@@ -252,7 +268,8 @@ public final class QuerySupervisor implements AutoCloseable {
         attemptCount++;
         nodeCount = schedule.participants().size();
         attempt.dispatchFragments();
-        lastPollNanos = runtime.getNanos();
+        lastStartNanos = runtime.getNanos();
+        lastPollNanos = lastStartNanos;
     }
 
     private QueryResult takeResult(Attempt attempt) {

@@ -19,12 +19,15 @@ import io.nyala.worker.NodeAssignment;
 import io.nyala.worker.NodeAssignment.FragmentWork;
 import io.nyala.worker.StartDecoder;
 import io.nyala.worker.exchange.Endpoint;
+import io.nyala.worker.exchange.FileTally;
+import io.nyala.worker.proto.BackupSpec;
 import io.nyala.worker.proto.EndpointSpec;
 import io.nyala.worker.proto.FileSpec;
 import io.nyala.worker.proto.FragmentSpec;
 import io.nyala.worker.proto.MappingSpec;
 import io.nyala.worker.proto.ScanSpec;
 import io.nyala.worker.proto.StartRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,8 @@ final class StartEncoder {
     private final QueryRequest request;
     private final Schedule schedule;
     private final List<Fragment> fragments;
+    private final List<List<TableScan>> scansByFragmentId = new ArrayList<>();
+    private final List<FileTally> fileTallies = new ArrayList<>();
     private final Map<Integer, TableScan> scansById = new HashMap<>();
     private final Map<List<Integer>, MappingSpec> mappingSpecs = new HashMap<>();
     private byte @Nullable [] sharedPart;
@@ -51,9 +56,29 @@ final class StartEncoder {
         this.schedule = schedule;
         this.fragments = request.query().plan().fragments();
         for (Fragment fragment : fragments) {
-            PlanTraversal.findNodes(fragment.root(), TableScan.class)
-                    .forEach(scan -> scansById.put(scan.scanId(), scan));
+            List<TableScan> scans = PlanTraversal.findNodes(fragment.root(), TableScan.class);
+            scans.forEach(scan -> scansById.put(scan.scanId(), scan));
+            scansByFragmentId.add(scans);
+            FileTally tally = FileTally.EMPTY;
+            for (TableScan scan : scans) {
+                if (!scan.isReplicated()) {
+                    tally = addFiles(
+                            tally,
+                            scan,
+                            request.query().scans().get(scan.scanId()).files());
+                }
+            }
+            fileTallies.add(tally);
         }
+    }
+
+    /** Returns the files that node scans in a fragment, without the replicated ones. */
+    FileTally getTally(int fragmentId, Participant node) {
+        FileTally tally = FileTally.EMPTY;
+        for (TableScan scan : scansByFragmentId.get(fragmentId)) {
+            tally = addFiles(tally, scan, node.getFilesByScanId().getOrDefault(scan.scanId(), List.of()));
+        }
+        return tally;
     }
 
     NodeAssignment createLocalAssignment() {
@@ -86,21 +111,39 @@ final class StartEncoder {
                 request.options().isProfiled(),
                 request.resources(),
                 schedule.nodesByFragmentId().stream().map(List::size).toList(),
+                fileTallies,
+                null,
                 local.getFragmentIds().stream()
                         .map(fragmentId ->
-                                new FragmentWork(fragments.get(fragmentId), schedule.getReceivers(fragmentId)))
+                                new FragmentWork(fragments.get(fragmentId), schedule.getReceivers(fragmentId), false))
                         .toList(),
                 splits);
     }
 
     ByteBuf encodeStart(int nodeIndex) {
+        return encodeStart(
+                StartRequest.newBuilder().setNodeIndex(nodeIndex),
+                schedule.participants().get(nodeIndex));
+    }
+
+    /** Encodes the backup scan that member runs for the node nodeIndex. */
+    ByteBuf encodeBackup(int nodeIndex, Participant member, BackupSpec backup) {
+        return encodeStart(StartRequest.newBuilder().setNodeIndex(nodeIndex).setBackup(backup), member);
+    }
+
+    private static FileTally addFiles(FileTally tally, TableScan scan, List<DataFile> files) {
+        FileTally sum = tally;
+        for (DataFile file : files) {
+            sum = sum.add(FileTally.of(scan.scanId(), file.fileId()));
+        }
+        return sum;
+    }
+
+    private ByteBuf encodeStart(StartRequest.Builder nodePart, Participant participant) {
         if (sharedPart == null) {
             sharedPart = createSharedPart().toByteArray();
         }
-        Participant participant = schedule.participants().get(nodeIndex);
-        StartRequest.Builder nodePart = StartRequest.newBuilder()
-                .setNodeIndex(nodeIndex)
-                .addAllAssignedFragmentIds(participant.getFragmentIds());
+        nodePart.addAllAssignedFragmentIds(participant.getFragmentIds());
         participant.getFilesByScanId().forEach((scanId, files) -> nodePart.addScans(createScanSpec(scanId, files)));
         return Unpooled.wrappedBuffer(sharedPart, nodePart.build().toByteArray());
     }
@@ -120,8 +163,12 @@ final class StartEncoder {
                 .setNodeCount(schedule.participants().size());
         for (Fragment fragment : fragments) {
             List<Participant> nodes = schedule.nodesByFragmentId().get(fragment.id());
-            FragmentSpec.Builder spec =
-                    start.addFragmentsBuilder().setFragmentId(fragment.id()).setNodeCount(nodes.size());
+            FragmentSpec.Builder spec = start.addFragmentsBuilder()
+                    .setFragmentId(fragment.id())
+                    .setNodeCount(nodes.size())
+                    .setIsReplaceable(schedule.replaceableFragmentIds().contains(fragment.id()))
+                    .setFileCount(fileTallies.get(fragment.id()).fileCount())
+                    .setFileDigest(fileTallies.get(fragment.id()).digest());
             if (!nodes.equals(schedule.participants().subList(0, 1))) {
                 spec.setPlan(PlanCodec.encodeFragment(fragment));
                 for (Endpoint receiver : schedule.getReceivers(fragment.id())) {

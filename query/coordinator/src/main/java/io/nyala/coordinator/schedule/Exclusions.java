@@ -13,6 +13,14 @@ public final class Exclusions {
     private final Set<String> avoidedNames = new HashSet<>();
     private final Set<Replica> failedReplicas = new HashSet<>();
 
+    public Exclusions createCopy() {
+        Exclusions copy = new Exclusions();
+        copy.failedNodes.addAll(failedNodes);
+        copy.avoidedNames.addAll(avoidedNames);
+        copy.failedReplicas.addAll(failedReplicas);
+        return copy;
+    }
+
     /** No later attempt uses this incarnation. */
     public void excludeNode(NodeIdentity node) {
         failedNodes.add(node);

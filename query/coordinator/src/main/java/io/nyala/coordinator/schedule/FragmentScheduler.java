@@ -1,16 +1,22 @@
 package io.nyala.coordinator.schedule;
 
+import io.nyala.common.NyalaException;
 import io.nyala.coordinator.schedule.Schedule.ReplicatedFile;
 import io.nyala.metadata.DataFile;
+import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.ScanCost;
 import io.nyala.plan.ShuffleSizing;
+import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +31,7 @@ public final class FragmentScheduler {
     private final SchedulingInput input;
     private final ReplicaChooser chooser;
     private final Map<Integer, List<ReplicatedFile>> replicatedFiles = new HashMap<>();
+    private final Map<Integer, Map<Participant, Double>> workByFragmentId = new HashMap<>();
 
     private FragmentScheduler(DistributedPlan plan, IntFunction<List<DataFile>> scanFiles, SchedulingInput input) {
         this.fragments = plan.fragments();
@@ -41,6 +48,32 @@ public final class FragmentScheduler {
     public static Schedule createSchedule(
             DistributedPlan plan, IntFunction<List<DataFile>> scanFiles, SchedulingInput input) {
         return new FragmentScheduler(plan, scanFiles, input).placeFragments();
+    }
+
+    /**
+     * Returns other workers that together hold the files of the replaceable fragments of lateNode, each with its share, or
+     * none if a file has no other replica.
+     */
+    public static List<Participant> placeBackups(
+            DistributedPlan plan, Schedule schedule, Participant lateNode, SchedulingInput input) {
+        input.exclusions().excludeNode(new NodeIdentity(lateNode.worker.name(), lateNode.worker.incarnation()));
+        FragmentScheduler scheduler =
+                new FragmentScheduler(plan, scanId -> lateNode.filesByScanId.getOrDefault(scanId, List.of()), input);
+        Set<Participant> members = new LinkedHashSet<>();
+        try {
+            for (int fragmentId : lateNode.fragmentIds) {
+                if (schedule.replaceableFragmentIds().contains(fragmentId)) {
+                    for (Participant member :
+                            scheduler.assignFiles(plan.fragments().get(fragmentId))) {
+                        member.fragmentIds.add(fragmentId);
+                        members.add(member);
+                    }
+                }
+            }
+        } catch (NyalaException _) {
+            return List.of();
+        }
+        return List.copyOf(members);
     }
 
     private Schedule placeFragments() {
@@ -67,12 +100,36 @@ public final class FragmentScheduler {
             }
             nodesByFragmentId.get(fragment.id()).forEach(node -> node.fragmentIds.add(fragment.id()));
         }
-        return new Schedule(chooser.getParticipants(), nodesByFragmentId, consumerIds, replicatedFiles);
+        Set<Integer> replaceableIds = new HashSet<>();
+        consumerIds.forEach((fragmentId, consumerId) -> {
+            if (input.allowsBackups()
+                    && isReplaceable(
+                            fragments.get(fragmentId),
+                            nodesByFragmentId.get(consumerId).size())) {
+                replaceableIds.add(fragmentId);
+                workByFragmentId
+                        .getOrDefault(fragmentId, Map.of())
+                        .forEach((node, workNanos) -> node.replaceableWorkNanos += workNanos);
+            }
+        });
+        return new Schedule(chooser.getParticipants(), nodesByFragmentId, consumerIds, replicatedFiles, replaceableIds);
+    }
+
+    /**
+     * Whether the output of fragment depends on its files alone. Each receiver chooses between a node and its backup scans
+     * by itself, so with several receivers both must also produce the same rows.
+     */
+    private static boolean isReplaceable(Fragment fragment, int receiverCount) {
+        return fragment.placement() == Fragment.Placement.SOURCE
+                && !PlanTraversal.containsNode(
+                        fragment.root(), node -> node instanceof RemoteSource || node instanceof PlanNode.SharedScan)
+                && (receiverCount == 1 || PlanProperties.isDeterministic(fragment.root()));
     }
 
     /** Returns the workers that received files, or the coordinator if none did. */
     private List<Participant> assignFiles(Fragment fragment) {
-        Set<Participant> nodes = new LinkedHashSet<>();
+        Map<Participant, Double> nodes = new LinkedHashMap<>();
+        workByFragmentId.put(fragment.id(), nodes);
         for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
             List<DataFile> files = scanFiles.apply(scan.scanId());
             if (scan.isReplicated()) {
@@ -91,10 +148,10 @@ public final class FragmentScheduler {
                 node.filesByScanId
                         .computeIfAbsent(scan.scanId(), _ -> new ArrayList<>())
                         .add(file);
-                nodes.add(node);
+                nodes.merge(node, workNanos, Double::sum);
             }
         }
-        return nodes.isEmpty() ? List.of(chooser.getParticipants().getFirst()) : List.copyOf(nodes);
+        return nodes.isEmpty() ? List.of(chooser.getParticipants().getFirst()) : List.copyOf(nodes.keySet());
     }
 
     private List<Participant> chooseShuffleNodes(long byteCount) {

@@ -14,6 +14,8 @@ public final class Participant {
     final Map<Integer, List<DataFile>> filesByScanId = new HashMap<>(4);
     /** The estimated scan time, at the speed of an idle worker. */
     double workNanos;
+    /** The part of workNanos in fragments that backup scans may replace. */
+    double replaceableWorkNanos;
     /** How many times longer than on an idle worker the work is expected to take. */
     double slowdown;
     /** The cost of adding this worker to the attempt; 0 once it is added. */
@@ -36,6 +38,10 @@ public final class Participant {
     /** Returns the files that this worker reads for each scan that is not replicated. */
     public Map<Integer, List<DataFile>> getFilesByScanId() {
         return filesByScanId;
+    }
+
+    public double getReplaceableWorkNanos() {
+        return replaceableWorkNanos;
     }
 
     public double getWorkNanos() {

@@ -4,6 +4,7 @@ import io.nyala.metadata.DataFile;
 import io.nyala.worker.exchange.Endpoint;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Where each fragment of one attempt runs.
@@ -12,12 +13,14 @@ import java.util.Map;
  * @param nodesByFragmentId the workers of each fragment; their order assigns hash partitions
  * @param consumerIds for each fragment but the root, the fragment that reads its output
  * @param replicatedFiles for each replicated scan, its files with the workers that may supply them
+ * @param replaceableFragmentIds the fragments whose output on one node may be replaced by backup scans of its files
  */
 public record Schedule(
         List<Participant> participants,
         List<List<Participant>> nodesByFragmentId,
         Map<Integer, Integer> consumerIds,
-        Map<Integer, List<ReplicatedFile>> replicatedFiles) {
+        Map<Integer, List<ReplicatedFile>> replicatedFiles,
+        Set<Integer> replaceableFragmentIds) {
     public record ReplicatedFile(DataFile file, List<String> workerNames) {}
 
     /** Returns the receivers of a fragment's output; none for the root. */

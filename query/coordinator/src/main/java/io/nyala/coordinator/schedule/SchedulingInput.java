@@ -25,4 +25,5 @@ public record SchedulingInput(
         PeerLatencies latencies,
         int processorCount,
         long nodeOpeningNanos,
+        boolean allowsBackups,
         RandomGenerator random) {}

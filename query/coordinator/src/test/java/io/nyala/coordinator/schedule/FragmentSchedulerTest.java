@@ -152,6 +152,7 @@ class FragmentSchedulerTest {
                 new PeerLatencies(() -> 0),
                 1,
                 4_000_000,
+                true,
                 new SplittableRandom(1));
         return FragmentScheduler.createSchedule(plan, _ -> files, input);
     }

@@ -82,42 +82,54 @@ public final class ExchangeService {
         inboxes.forEach(Inbox::abortInput);
     }
 
-    public ExchangeSource openSource(long attemptId, int fragmentId, int senderCount) {
+    /** @param files the files that the senders scan together */
+    public ExchangeSource openSource(long attemptId, int fragmentId, int senderCount, FileTally files) {
         Inbox inbox = getInbox(attemptId, fragmentId);
-        inbox.setSenderCount(senderCount);
+        inbox.expectSenders(senderCount, files);
         return inbox;
     }
 
-    /** @param senderCount the number of nodes that run the fragment, which share each receiver's buffer */
-    public Outbox openOutbox(
-            long attemptId,
-            int fragmentId,
-            int senderIndex,
-            int senderCount,
-            List<Endpoint> receivers,
-            StreamListener listener) {
-        long windowBytes = Math.clamp(memory.getInboxBytes() / senderCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    public Outbox openOutbox(StreamSource source, List<Endpoint> receivers, StreamListener listener) {
+        long windowBytes =
+                Math.clamp(memory.getInboxBytes() / source.senderCount(), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         String localName = transport.getLocalIdentity().name();
         List<OutboundStream> streams = new ArrayList<>();
         for (Endpoint receiver : receivers) {
-            if (receiver.name().equals(localName)) {
-                streams.add(new LocalStream(getInbox(attemptId, fragmentId), senderIndex, windowBytes));
-            } else {
-                Frame.Builder frame = Frame.newBuilder()
-                        .setAttemptId(attemptId)
-                        .setFragmentId(fragmentId)
-                        .setSenderIndex(senderIndex)
-                        .setReceiverIndex(streams.size())
-                        .setWindowBytes(windowBytes);
-                streams.add(new RemoteStream(this, receiver, listener, frame));
+            boolean isLocal = receiver.name().equals(localName);
+            if (isLocal && source.backup() == null) {
+                streams.add(new LocalStream(getInbox(source.attemptId(), source.fragmentId()), source, windowBytes));
+                continue;
             }
+            Frame.Builder frame = Frame.newBuilder()
+                    .setAttemptId(source.attemptId())
+                    .setFragmentId(source.fragmentId())
+                    .setSenderIndex(source.senderIndex())
+                    .setReceiverIndex(streams.size())
+                    .setWindowBytes(windowBytes)
+                    .setFileCount(source.files().fileCount())
+                    .setFileDigest(source.files().digest());
+            if (source.backup() == null) {
+                streams.add(new RemoteStream(this, receiver, listener, frame, source.isReplaceable()));
+                continue;
+            }
+            frame.setBackupGroupId(source.backup().getGroupId())
+                    .setGroupFileCount(source.backup().getGroupFileCountsOrThrow(source.fragmentId()));
+            streams.add(new BackupStream(
+                    frame,
+                    isLocal
+                            ? whole -> receiveFrame(whole, null)
+                            : whole -> getDataConnection(receiver).send(MessageTypes.FRAME, whole)));
         }
-        return new Outbox(streams, listener);
+        return new Outbox(streams, () -> listener.finishFragmentOutput(source.isReplaceable()));
     }
 
     /** @param connection the route for credit, or null for a frame that arrived in a report */
     public void receiveFrame(Frame frame, @Nullable Connection connection) {
         Inbox inbox = getInbox(frame.getAttemptId(), frame.getFragmentId());
+        if (frame.getBackupGroupId() != 0) {
+            inbox.addBackup(frame);
+            return;
+        }
         Inbox.Sender sender = inbox.registerSender(frame.getSenderIndex(), () -> new RemoteSender(connection, frame));
         if (sender == null) {
             new RemoteSender(connection, frame).stopStream();
@@ -127,7 +139,10 @@ public final class ExchangeService {
             inbox.addBatch(frame.getSenderIndex(), sender, () -> BatchCodec.decodeBatch(bytes), bytes.size());
         }
         if (frame.getIsLast()) {
-            inbox.endStream(frame.getSenderIndex(), frame.getTotalBatchCount());
+            inbox.endStream(
+                    frame.getSenderIndex(),
+                    frame.getTotalBatchCount(),
+                    new FileTally(frame.getFileCount(), frame.getFileDigest()));
             sender.stopStream();
         }
         inbox.signalReady();

@@ -1,9 +1,12 @@
 package io.nyala.worker.exchange;
 
+import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.vector.Batch;
+import io.nyala.vector.BatchCodec;
+import io.nyala.worker.proto.Frame;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -26,13 +29,17 @@ final class Inbox implements ExchangeSource {
         void stopStream();
     }
 
-    private record Entry(Supplier<Batch> batch, long byteCount, Sender sender) {}
+    private record Entry(
+            Supplier<Batch> batch, long byteCount, @Nullable Sender sender) {}
 
     private final Queue<Entry> entries = new ArrayDeque<>();
     private final Map<Integer, Sender> openSenders = new HashMap<>();
     private final Map<Integer, Long> batchCounts = new HashMap<>();
     private final LongConsumer chargeListener;
+    private final OutputArbiter arbiter = new OutputArbiter();
     private int senderCount = -1;
+    private FileTally expectedFiles = FileTally.EMPTY;
+    private FileTally acceptedFiles = FileTally.EMPTY;
     private int endedSenderCount;
     private boolean isClosed;
     private @Nullable NyalaException failure;
@@ -43,16 +50,31 @@ final class Inbox implements ExchangeSource {
         this.chargeListener = chargeListener;
     }
 
-    void setSenderCount(int count) {
+    void expectSenders(int count, FileTally files) {
         synchronized (this) {
             senderCount = count;
+            expectedFiles = files;
+            checkFiles();
         }
         signalReady();
     }
 
-    /** Returns the registered sender of senderIndex, or null if this inbox accepts no more rows. */
-    synchronized @Nullable Sender registerSender(int senderIndex, Supplier<Sender> factory) {
-        return isClosed ? null : openSenders.computeIfAbsent(senderIndex, _ -> factory.get());
+    /** Returns the registered sender of senderIndex, or null if this inbox accepts no more rows from it. */
+    @Nullable
+    Sender registerSender(int senderIndex, Supplier<Sender> factory) {
+        Sender sender;
+        long discardedBytes;
+        synchronized (this) {
+            discardedBytes = arbiter.getHeldBytes();
+            sender = isClosed || !arbiter.acceptOriginal(senderIndex)
+                    ? null
+                    : openSenders.computeIfAbsent(senderIndex, _ -> factory.get());
+            discardedBytes -= arbiter.getHeldBytes();
+        }
+        if (discardedBytes > 0) {
+            chargeListener.accept(-discardedBytes);
+        }
+        return sender;
     }
 
     void addBatch(int senderIndex, Sender sender, Supplier<Batch> batch, long byteCount) {
@@ -67,7 +89,7 @@ final class Inbox implements ExchangeSource {
     }
 
     /** Ends a stream. A count that differs from the batches received fails the reader instead of losing rows. */
-    synchronized void endStream(int senderIndex, long totalBatchCount) {
+    synchronized void endStream(int senderIndex, long totalBatchCount, FileTally files) {
         long receivedCount = batchCounts.getOrDefault(senderIndex, 0L);
         if (receivedCount != totalBatchCount && !isClosed) {
             failure = new NyalaException(
@@ -77,6 +99,32 @@ final class Inbox implements ExchangeSource {
         }
         openSenders.remove(senderIndex);
         endedSenderCount++;
+        acceptedFiles = acceptedFiles.add(files);
+        checkFiles();
+    }
+
+    /** Takes the one frame of a backup scan. Its rows become visible only if its whole group replaces the sender. */
+    void addBackup(Frame frame) {
+        long chargedBytes;
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            chargedBytes = -arbiter.getHeldBytes();
+            List<Frame> group = arbiter.acceptBackup(frame);
+            chargedBytes += arbiter.getHeldBytes();
+            for (Frame member : group) {
+                acceptedFiles = acceptedFiles.add(new FileTally(member.getFileCount(), member.getFileDigest()));
+                for (ByteString bytes : member.getBatchesList()) {
+                    entries.add(new Entry(() -> BatchCodec.decodeBatch(bytes), bytes.size(), null));
+                    chargedBytes += bytes.size();
+                }
+            }
+            endedSenderCount += group.isEmpty() ? 0 : 1;
+            checkFiles();
+        }
+        chargeListener.accept(chargedBytes);
+        signalReady();
     }
 
     /** Wakes the reader after addBatch or endStream. Call it without holding a lock. */
@@ -105,7 +153,9 @@ final class Inbox implements ExchangeSource {
             return null;
         }
         chargeListener.accept(-entry.byteCount());
-        entry.sender().returnCredit(entry.byteCount());
+        if (entry.sender() != null) {
+            entry.sender().returnCredit(entry.byteCount());
+        }
         return entry.batch().get();
     }
 
@@ -135,6 +185,8 @@ final class Inbox implements ExchangeSource {
                 discardedBytes += entry.byteCount();
             }
             entries.clear();
+            discardedBytes += arbiter.getHeldBytes();
+            arbiter.discardAllFrames();
             senders = List.copyOf(openSenders.values());
             openSenders.clear();
         }
@@ -151,6 +203,14 @@ final class Inbox implements ExchangeSource {
             }
         }
         close();
+    }
+
+    private void checkFiles() {
+        if (endedSenderCount == senderCount && !acceptedFiles.equals(expectedFiles) && !isClosed && failure == null) {
+            failure = new NyalaException(
+                    SqlState.INTERNAL_ERROR,
+                    "the accepted streams cover %s instead of %s".formatted(acceptedFiles, expectedFiles));
+        }
     }
 
     private boolean isReady() {

@@ -11,11 +11,13 @@ final class LocalStream extends OutboundStream {
 
     private final Inbox inbox;
     private final int senderIndex;
+    private final FileTally files;
 
-    LocalStream(Inbox inbox, int senderIndex, long windowBytes) {
+    LocalStream(Inbox inbox, StreamSource source, long windowBytes) {
         super(windowBytes);
         this.inbox = inbox;
-        this.senderIndex = senderIndex;
+        this.senderIndex = source.senderIndex();
+        this.files = source.files();
         if (inbox.registerSender(senderIndex, () -> this) == null) {
             stopStream();
         }
@@ -23,6 +25,9 @@ final class LocalStream extends OutboundStream {
 
     @Override
     void sendBatch(Batch batch, Supplier<ByteString> encodedBatch) {
+        if (doneFuture.isDone()) {
+            return;
+        }
         long estimatedBytes = (long) batch.rowCount() * ESTIMATED_VALUE_BYTES * Math.max(1, batch.columns().length);
         long byteCount = Math.max(estimatedBytes, batch.getRetainedBytes() / 8);
         synchronized (this) {
@@ -39,7 +44,7 @@ final class LocalStream extends OutboundStream {
         synchronized (this) {
             batchCount = totalBatchCount;
         }
-        inbox.endStream(senderIndex, batchCount);
+        inbox.endStream(senderIndex, batchCount, files);
         inbox.signalReady();
         stopStream();
     }

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The rows of one fragment from this node to one receiver, with a window of bytes that it has not yet consumed. */
-abstract sealed class OutboundStream implements Inbox.Sender permits LocalStream, RemoteStream {
+abstract sealed class OutboundStream implements Inbox.Sender permits BackupStream, LocalStream, RemoteStream {
     private static final CompletableFuture<Void> WRITABLE = CompletableFuture.completedFuture(null);
 
     final long windowBytes;

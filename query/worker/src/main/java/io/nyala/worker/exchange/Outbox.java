@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 /** The output of one fragment on this node: one stream per node of the consuming fragment. */
 public final class Outbox implements ExchangeSink {
     private final List<OutboundStream> streams;
-    private final StreamListener listener;
+    private final Runnable finishListener;
 
-    Outbox(List<OutboundStream> streams, StreamListener listener) {
+    Outbox(List<OutboundStream> streams, Runnable finishListener) {
         this.streams = streams;
-        this.listener = listener;
+        this.finishListener = finishListener;
     }
 
     /** Completes when every receiver has the whole output or needs no more of it. */
@@ -74,7 +74,7 @@ public final class Outbox implements ExchangeSink {
                 stream.finishStream();
             }
         }
-        listener.finishFragmentOutput();
+        finishListener.run();
     }
 
     private static void sendToStreams(List<OutboundStream> receivers, Batch batch) {

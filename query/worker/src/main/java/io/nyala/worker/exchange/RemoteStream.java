@@ -17,20 +17,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteStream extends OutboundStream {
     private static final int FRAME_BYTES = 64 << 10;
+    /** The first frame binds its receiver to this sender, so a scan that may be replaced holds it back for longer. */
+    private static final int REPLACEABLE_FRAME_BYTES = 512 << 10;
 
     private final ExchangeService service;
     private final Endpoint receiver;
     private final StreamListener listener;
     private final Frame.Builder frame;
+    private final long firstFrameBytes;
     private long bufferedBytes;
     private @Nullable Connection connection;
 
-    RemoteStream(ExchangeService service, Endpoint receiver, StreamListener listener, Frame.Builder frame) {
+    RemoteStream(
+            ExchangeService service,
+            Endpoint receiver,
+            StreamListener listener,
+            Frame.Builder frame,
+            boolean isReplaceable) {
         super(frame.getWindowBytes());
         this.service = service;
         this.receiver = receiver;
         this.listener = listener;
         this.frame = frame;
+        this.firstFrameBytes = isReplaceable ? Math.min(windowBytes, REPLACEABLE_FRAME_BYTES) : FRAME_BYTES;
     }
 
     @Override
@@ -39,7 +48,7 @@ final class RemoteStream extends OutboundStream {
             return;
         }
         ByteString bytes = encodedBatch.get();
-        if (bytes.size() > Connection.MAX_PAYLOAD_BYTES - 2 * FRAME_BYTES) {
+        if (bytes.size() > Connection.MAX_PAYLOAD_BYTES - 2 * REPLACEABLE_FRAME_BYTES) {
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "%d rows of an intermediate result take %d bytes, more than one message can hold"
@@ -49,7 +58,7 @@ final class RemoteStream extends OutboundStream {
             frame.addBatches(bytes);
             totalBatchCount++;
             bufferedBytes += bytes.size();
-            if (bufferedBytes >= FRAME_BYTES) {
+            if (bufferedBytes >= (connection == null ? firstFrameBytes : FRAME_BYTES)) {
                 sendFrame();
             }
         }
@@ -63,7 +72,7 @@ final class RemoteStream extends OutboundStream {
                 return;
             }
             frame.setIsLast(true).setTotalBatchCount(totalBatchCount);
-            if (connection != null || !listener.isCoordinator(receiver)) {
+            if (connection != null || bufferedBytes >= FRAME_BYTES || !listener.isCoordinator(receiver)) {
                 sendFrame();
                 return;
             }

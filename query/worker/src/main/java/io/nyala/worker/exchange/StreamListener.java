@@ -11,7 +11,7 @@ public interface StreamListener {
     void addInlineFrame(Frame frame);
 
     /** Follows the last frame of every stream of one fragment. */
-    void finishFragmentOutput();
+    void finishFragmentOutput(boolean isReplaceable);
 
     void failLink(Endpoint receiver, NyalaException cause);
 }

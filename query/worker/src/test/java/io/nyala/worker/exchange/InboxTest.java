@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.nyala.vector.Batch;
+import io.nyala.vector.BatchCodec;
+import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
+import io.nyala.worker.proto.Frame;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +31,7 @@ class InboxTest {
 
     @Test
     void aSenderBlocksAtItsWindowUntilTheReaderConsumes() {
-        LocalStream stream = new LocalStream(inbox, 0, 2000);
+        LocalStream stream = new LocalStream(inbox, createSource(0), 2000);
         stream.sendBatch(BATCH, () -> ByteString.EMPTY);
         assertThat(stream.getWritableFuture()).isDone();
         stream.sendBatch(BATCH, () -> ByteString.EMPTY);
@@ -39,13 +45,13 @@ class InboxTest {
 
     @Test
     void finishesOnlyAfterEverySenderHasEnded() {
-        new LocalStream(inbox, 0, 2000).finishStream();
+        new LocalStream(inbox, createSource(0), 2000).finishStream();
         assertThat(inbox.isFinished()).isFalse();
-        inbox.setSenderCount(2);
+        inbox.expectSenders(2, FileTally.EMPTY);
         CompletableFuture<Void> ready = inbox.getReadyFuture();
         assertThat(ready).isNotDone();
 
-        new LocalStream(inbox, 1, 2000).finishStream();
+        new LocalStream(inbox, createSource(1), 2000).finishStream();
 
         assertThat(ready).isDone();
         assertThat(inbox.isFinished()).isTrue();
@@ -53,8 +59,8 @@ class InboxTest {
 
     @Test
     void aMissingBatchFailsTheReader() {
-        inbox.setSenderCount(1);
-        inbox.endStream(0, 1);
+        inbox.expectSenders(1, FileTally.EMPTY);
+        inbox.endStream(0, 1, FileTally.EMPTY);
 
         assertThat(inbox.isFinished()).isFalse();
         assertThatThrownBy(inbox::pollBatch).hasMessageContaining("received 0 of the 1 batches");
@@ -62,13 +68,63 @@ class InboxTest {
 
     @Test
     void anAbortIsNeverTakenForTheEndOfInput() {
-        inbox.setSenderCount(1);
-        LocalStream stream = new LocalStream(inbox, 0, 2000);
+        inbox.expectSenders(1, FileTally.EMPTY);
+        LocalStream stream = new LocalStream(inbox, createSource(0), 2000);
 
         inbox.abortInput();
 
         assertThat(stream.doneFuture).isDone();
         assertThat(inbox.isFinished()).isFalse();
         assertThatThrownBy(inbox::pollBatch).hasMessageContaining("has ended");
+    }
+
+    @Test
+    void aSenderThatStartsFirstWinsOverBackupScans() {
+        inbox.expectSenders(1, FileTally.EMPTY);
+        inbox.addBackup(createBackup(1, 11));
+        LocalStream stream = new LocalStream(inbox, createSource(0), 2000);
+        inbox.addBackup(createBackup(1, 12));
+        assertThat(inbox.pollBatch()).isNull();
+        assertThat(inbox.isFinished()).isFalse();
+        stream.finishStream();
+        assertThat(inbox.isFinished()).isTrue();
+    }
+
+    @Test
+    void onlyOneWholeGroupReplacesASender() {
+        inbox.expectSenders(1, FileTally.of(0, 11).add(FileTally.of(0, 12)));
+        inbox.addBackup(createBackup(1, 11));
+        inbox.addBackup(createBackup(2, 12));
+        assertThat(inbox.pollBatch()).isNull();
+        inbox.addBackup(createBackup(2, 11));
+        inbox.addBackup(createBackup(1, 12));
+        assertThat(new LocalStream(inbox, createSource(0), 2000).doneFuture).isDone();
+        assertThat(Stream.generate(inbox::pollBatch).takeWhile(Objects::nonNull))
+                .hasSize(2);
+        assertThat(inbox.isFinished()).isTrue();
+    }
+
+    @Test
+    void aFileThatIsCountedTwiceFailsTheReader() {
+        inbox.expectSenders(1, FileTally.of(0, 11).add(FileTally.of(0, 12)));
+        inbox.addBackup(createBackup(1, 11));
+        inbox.addBackup(createBackup(1, 11));
+        assertThat(inbox.isFinished()).isFalse();
+        assertThatThrownBy(inbox::pollBatch).hasMessageContaining("the accepted streams cover");
+    }
+
+    /** Returns the frame of a backup scan of one of the two files of sender 0. */
+    private static Frame createBackup(int groupId, long fileId) {
+        return Frame.newBuilder()
+                .setBackupGroupId(groupId)
+                .setGroupFileCount(2)
+                .setFileCount(1)
+                .setFileDigest(FileTally.of(0, fileId).digest())
+                .addBatches(BatchCodec.encodeBatch(Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(fileId)))))
+                .build();
+    }
+
+    private static StreamSource createSource(int senderIndex) {
+        return new StreamSource(1, 1, senderIndex, 2, FileTally.EMPTY, false, null);
     }
 }

@@ -8,6 +8,8 @@ import io.nyala.coordinator.attempt.RunOptions;
 import io.nyala.testing.simulation.query.ModelQuery.Shape;
 import io.nyala.testing.simulation.query.QueryCluster.Run;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,59 @@ class AttemptScheduleTest {
         run.awaitEnd(FAILURE_DEADLINE);
         assertThat(run.error).isNull();
         assertThat(run.supervisor.getAttemptCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"GATHER", "RELAY"})
+    void backupScansReplaceAFrozenWorkerAtTheCostOfItsFiles(Shape shape) {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.network.getProcess("worker-5").pauseProcess();
+        Run run = cluster.startQuery(COORDINATOR, createWideQuery(shape, 5), DEFAULT)
+                .awaitEnd(Duration.ofMillis(60));
+        assertThat(run.error).isNull();
+        assertThat(run.supervisor.getAttemptCount()).isEqualTo(1);
+        assertThat(cluster.scanningWorkerNames).hasSize(2 * WORKER_COUNT);
+    }
+
+    /** The late worker and its backup scans finish together, so the receivers of one shuffle choose differently. */
+    @Test
+    void aRaceBetweenAWorkerAndItsBackupScansCountsEachFileOnce() {
+        int repeatedScanCount = 0;
+        for (int slowdown = 1; slowdown <= 200; slowdown++) {
+            QueryCluster cluster = new QueryCluster(slowdown, WORKER_COUNT);
+            cluster.network.setConditions(Duration.ofMillis(6), 0);
+            cluster.slowdowns.put("worker-5", 5 + slowdown / 8);
+            Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.SHUFFLE, 50), DEFAULT)
+                    .awaitEnd(FAILURE_DEADLINE);
+            assertThat(run.error).isNull();
+            repeatedScanCount += cluster.scanningWorkerNames.size() - 2 * WORKER_COUNT;
+        }
+        assertThat(repeatedScanCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "PAUSE"})
+    void aFaultOfABackupScanAtAnyMomentLeavesTheQueryRunning(Fault fault) {
+        for (int step = 0; step < 40; step++) {
+            QueryCluster cluster = new QueryCluster(step, WORKER_COUNT);
+            Run run = cluster.startQuery(
+                    COORDINATOR, ModelQuery.create(Shape.RELAY, WORKER_COUNT, 5, 4, 4), RunOptions.DEFAULT);
+            List<String> holderNames = new ArrayList<>(List.of("worker-4", "worker-5", "worker-6"));
+            holderNames.forEach(name -> cluster.slowdowns.put(name, 100));
+            cluster.simulator.runFor(Duration.ofMillis(10));
+            holderNames.remove(cluster.scanningWorkerNames.getFirst());
+            holderNames.forEach(cluster.slowdowns::remove);
+            cluster.simulator.runFor(Duration.ofMillis(step));
+            for (String name : holderNames) {
+                if (fault == Fault.KILL) {
+                    cluster.network.getProcess(name).killProcess();
+                } else {
+                    cluster.network.getProcess(name).pauseProcess();
+                }
+            }
+            assertThat(run.awaitEnd(FAILURE_DEADLINE).error).isNull();
+            assertThat(run.supervisor.getAttemptCount()).isEqualTo(1);
+        }
     }
 
     @Test
