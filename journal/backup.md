@@ -31,3 +31,6 @@ replica set one removed member, `(backup)`, which makes the ordinary repair plac
 Neither has copy logic of its own. A repair that finds no worker with a file asks the catalog replicas for the path that
 they were restored from. Sets without a member wait until no worker has appeared for 3 s; otherwise the first worker
 to start would get all of them.
+
+A three-worker cluster has one replica set, and a set moves as a whole, so the first version restored such a backup onto three
+workers of any larger cluster. A backup with fewer than 256 sets now has its files dealt out to that many.

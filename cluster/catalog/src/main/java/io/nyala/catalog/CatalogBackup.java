@@ -7,30 +7,19 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.protocol.BlobClient;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.RpcTransport;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
 
-/** Writes a consistent copy of a running catalog to one file, which CatalogServer.restoreStorage reads. */
+/** Reads a consistent copy of a running catalog. */
 public final class CatalogBackup {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
     private CatalogBackup() {}
-
-    /** Returns the version in the backup, which includes every commit acknowledged before this call. */
-    public static long writeBackup(RpcTransport transport, List<NodeAddress> catalogAddresses, Path file)
-            throws IOException {
-        MetadataState state = fetchState(transport, catalogAddresses);
-        StateArchive.writeArchive(file, state);
-        return state.getVersion();
-    }
 
     /** Returns a state that includes every commit acknowledged before this call. */
     public static MetadataState fetchState(RpcTransport transport, List<NodeAddress> catalogAddresses) {

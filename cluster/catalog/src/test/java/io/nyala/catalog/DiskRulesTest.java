@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.StateArchive;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -258,8 +259,7 @@ class DiskRulesTest {
             int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
             TestTables.addPartitions(cluster.getWorker(0), tableId, 0, 5000, true);
             Path backup = directory.resolve("backup");
-            long version =
-                    CatalogBackup.writeBackup(cluster.getWorkerTransport(0), cluster.getCatalogAddresses(), backup);
+            long version = writeBackup(cluster, backup);
             assertThatThrownBy(() -> CatalogServer.restoreStorage(cluster.getCatalogDirectory(0), backup))
                     .hasMessageContaining("already holds a catalog");
 
@@ -328,11 +328,17 @@ class DiskRulesTest {
                 .forEach(day -> TestTables.addPartitions(cluster.getWorker(0), tableId, day, 1, false));
     }
 
+    private static long writeBackup(TestCluster cluster, Path file) throws IOException {
+        MetadataState state = CatalogBackup.fetchState(cluster.getWorkerTransport(0), cluster.getCatalogAddresses());
+        StateArchive.writeArchive(file, state);
+        return state.getVersion();
+    }
+
     /** Reads through a backup, which comes from the catalog alone. */
     private void assertCatalogHasFiles(TestCluster cluster, int tableId, int expectedCount) throws IOException {
         Path backup = directory.resolve("check");
         cluster.waitForLeader();
-        CatalogBackup.writeBackup(cluster.getWorkerTransport(0), cluster.getCatalogAddresses(), backup);
+        writeBackup(cluster, backup);
         assertThat(StateArchive.readArchive(backup)
                         .findTable(tableId)
                         .orElseThrow()

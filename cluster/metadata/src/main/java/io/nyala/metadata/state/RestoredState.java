@@ -1,17 +1,28 @@
 package io.nyala.metadata.state;
 
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DataFile;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.manifest.ManifestEntry;
+import io.nyala.metadata.manifest.ManifestList;
+import io.nyala.metadata.manifest.ManifestWriter;
+import io.nyala.metadata.manifest.PackedManifest;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.pcollections.TreePMap;
 
 /** Turns the state in a backup into the first state of a new cluster, whose workers may have any number and names. */
 public final class RestoredState {
     /** The only member of each replica set until workers have copied its files from the backup. It counts as removed. */
     public static final String BACKUP_MEMBER_NAME = "(backup)";
+
+    /** Workers take whole replica sets, so the few sets of a small cluster would not spread over a larger one. */
+    private static final int MIN_SET_COUNT = 256;
 
     private RestoredState() {}
 
@@ -23,14 +34,52 @@ public final class RestoredState {
         base.workerLifecycles = TreePMap.empty();
         base.retirements = TreePMap.empty();
         base.replicaSetIdsByWorkers = base.replicaSetIdsByWorkers.minusAll(base.replicaSetIdsByWorkers.keySet());
-        for (ReplicaSet set : backup.getReplicaSets()) {
+        int setCount = backup.getReplicaSets().size();
+        long fileCount = backup.getTables()
+                .mapToLong(table -> table.getStatistics().fileCount())
+                .sum();
+        if (setCount < Math.min(MIN_SET_COUNT, fileCount)) {
+            setCount = (int) Math.min(MIN_SET_COUNT, fileCount);
+            distributeFiles(base, setCount);
+        }
+        for (int setId = 0; setId < setCount; setId++) {
             base.replicaSets = base.replicaSets.plus(
-                    set.id(), new ReplicaSet(set.id(), List.of(BACKUP_MEMBER_NAME), set.modifiedVersion()));
+                    setId, new ReplicaSet(setId, List.of(BACKUP_MEMBER_NAME), backup.getVersion()));
         }
         MetadataEditor editor = new MetadataEditor(base);
         editor.applyChange(new Operation.StartEpoch(random.nextLong(1, Long.MAX_VALUE), true));
         editor.applyChange(new Change.SetWorkerLifecycle(BACKUP_MEMBER_NAME, WorkerLifecycle.REMOVED));
         changes.forEach(editor::applyChange);
         return editor.finish().state();
+    }
+
+    /** Assigns the files to the replica sets in turn. */
+    private static void distributeFiles(MetadataState state, int setCount) {
+        PrimitiveIterator.OfInt setIds =
+                IntStream.iterate(0, setId -> (setId + 1) % setCount).iterator();
+        for (TableState table : state.getTables().map(TableState.class::cast).toList()) {
+            List<Blob> manifests = table.manifestList.blobs().stream()
+                    .flatMap(blob -> ManifestWriter.writeEntries(new PackedManifest(blob)
+                                    .getEntries().stream()
+                                            .map(entry -> assignSet(entry, setIds.nextInt()))
+                                            .toList())
+                            .stream())
+                    .toList();
+            state.putRelation(table.withFiles(table.mappingBlobs, ManifestList.EMPTY.appendManifests(manifests)));
+        }
+    }
+
+    private static ManifestEntry assignSet(ManifestEntry entry, int setId) {
+        DataFile file = entry.file();
+        return new ManifestEntry(
+                new DataFile(
+                        file.fileId(),
+                        file.sizeBytes(),
+                        file.rowCount(),
+                        file.checksum(),
+                        setId,
+                        file.columnMappingId(),
+                        file.partitionValues()),
+                entry.attributes());
     }
 }

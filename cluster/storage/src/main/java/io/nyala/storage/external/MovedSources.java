@@ -6,6 +6,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.state.Lineage;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -82,11 +84,14 @@ public final class MovedSources {
         }
     }
 
-    /** Deletes or returns the sources of the writes that have been closed. */
+    /** Deletes or returns the sources of the writes that have been closed, or that belong to a lost history. */
     public synchronized void finishClosedWrites() {
         MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        Lineage lineage = ((MetadataState) snapshot).getLineage();
         LongSet closedWriteIds = new LongOpenHashSet();
-        stagedWriteIds.stream().filter(snapshot::isWriteClosed).forEach(closedWriteIds::add);
+        stagedWriteIds.stream()
+                .filter(writeId -> snapshot.isWriteClosed(writeId) || lineage.isWriteUnknown(writeId))
+                .forEach(closedWriteIds::add);
         if (closedWriteIds.isEmpty()) {
             return;
         }

@@ -6,6 +6,6 @@ public enum CopyMode {
     WRITE,
     /** The copy is throttled, and the checksum of an existing copy is verified. */
     REPAIR,
-    /** As REPAIR, but an existing copy is not read: it counts if it has the right size and is not suspect. */
+    /** As REPAIR, but an existing copy is not read: it counts if it has the right size, is not suspect and is no hard link. */
     CONFIRMATION
 }

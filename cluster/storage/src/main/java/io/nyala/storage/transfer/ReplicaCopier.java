@@ -197,9 +197,7 @@ public final class ReplicaCopier {
     private void repairFiles(List<FileIdentity> files, CopyRequest request) throws IOException {
         pinJoinedSet(request);
         List<NyalaException> errors = files.stream()
-                .filter(file -> !request.getIsConfirmation()
-                        || suspects.containsFile(file.fileId())
-                        || !directory.hasRightSize(file))
+                .filter(file -> !request.getIsConfirmation() || !isConfirmed(file))
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REPAIRS, file -> repairFile(file, request)))
                 .flatMap(Optional::stream)
                 .toList();
@@ -211,6 +209,18 @@ public final class ReplicaCopier {
         }
         if (!errors.isEmpty()) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, errors.getFirst().getMessage(), errors.getFirst());
+        }
+    }
+
+    /** A replica that is a hard link changes with the source of its import, and may keep its size, so it is read. */
+    private boolean isConfirmed(FileIdentity file) {
+        try {
+            return !suspects.containsFile(file.fileId())
+                    && directory.hasRightSize(file)
+                    && (!directory.isHardLinked(file.fileId())
+                            || directory.hasIntactCopy(file, repairThrottle::acquireBytes));
+        } catch (IOException e) {
+            return false;
         }
     }
 

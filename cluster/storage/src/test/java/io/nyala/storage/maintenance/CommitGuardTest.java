@@ -10,6 +10,8 @@ import io.nyala.metadata.NewFile;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.WriteStatistics;
 import io.nyala.storage.TestWorkers;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +97,16 @@ class CommitGuardTest {
         removeWorkers("c");
 
         assertThat(workers.findHolders(fileId)).contains("a");
+    }
+
+    @Test
+    void aHardLinkThatWasOverwrittenWithItsSourceDoesNotCountForARemoval(@TempDir Path importDirectory)
+            throws IOException {
+        Path replica = workers.getWorker("a").directory().getPath(workers.addFile("a", "c"));
+        Files.write(Files.createLink(importDirectory.resolve("source"), replica), new byte[(int) Files.size(replica)]);
+        workers.killWorker("c");
+
+        assertThatThrownBy(() -> removeWorkers("c")).hasMessageContaining("may have the only replica");
     }
 
     @Test

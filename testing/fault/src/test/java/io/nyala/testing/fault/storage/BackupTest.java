@@ -76,14 +76,14 @@ class BackupTest {
         }
 
         ClusterDirectory copy = new ClusterDirectory(root.resolve("copy"));
-        try (PortReservation ports = Ports.reserveNodePorts(4)) {
+        try (PortReservation ports = Ports.reserveNodePorts(7)) {
             assertThat(runCommand(
                             "cluster",
                             "start",
                             "--dir",
                             copy.getRoot().toString(),
                             "--workers",
-                            "2",
+                            "5",
                             "--catalog-replicas",
                             "1",
                             "--heap",
@@ -101,8 +101,11 @@ class BackupTest {
             String url = "jdbc:postgresql://127.0.0.1:" + ports.getBasePort() + "/nyala";
             try (Connection connection = DriverManager.getConnection(url, "admin", copy.readAdminPassword())) {
                 LocalCluster.executeSql(connection, "CREATE TABLE later AS SELECT 1 AS id");
-                assertThat(LocalCluster.executeSql(connection, "SELECT DISTINCT replicas FROM system.files"))
-                        .containsExactly(List.of("{worker-1,worker-2}"));
+                assertThat(
+                                LocalCluster.executeSql(
+                                        connection,
+                                        "SELECT count(DISTINCT name), min(replica_count) FROM system.files, unnest(replicas) AS name WHERE table_name = 'shipments'"))
+                        .containsExactly(List.of("5", "3"));
                 LocalCluster.executeSql(connection, "SET ROLE analyst");
                 assertThat(String.join(
                                 "|",
