@@ -54,7 +54,7 @@ public final class TableWriter implements AutoCloseable {
 
         long bufferedBytes;
 
-        // Only for sorted input, where the tasks of a partition run one after another and share one file.
+        // Tasks with sorted rows or with less than a row group run one after another, so that they share one file.
         CompletableFuture<?> lastTask = WRITABLE;
         int queuedTaskCount;
 
@@ -193,12 +193,16 @@ public final class TableWriter implements AutoCloseable {
             bufferedBytes += retainedBytes - partition.bufferedBytes;
             partition.bufferedBytes = retainedBytes;
             partition.buffer = buffer;
-            if (buffer.getRowCount() == BatchFileWriter.ROW_GROUP_ROW_COUNT || retainedBytes > MAX_ROW_GROUP_BYTES) {
+            if (isRowGroupFull(buffer, retainedBytes)) {
                 flushBuffer(partition, buffer);
             }
             remainingRows = Arrays.copyOfRange(remainingRows, count, remainingCount);
             remainingCount -= count;
         }
+    }
+
+    private static boolean isRowGroupFull(RowBuffer buffer, long retainedBytes) {
+        return buffer.getRowCount() == BatchFileWriter.ROW_GROUP_ROW_COUNT || retainedBytes > MAX_ROW_GROUP_BYTES;
     }
 
     private void flushLargestBuffers() {
@@ -230,10 +234,10 @@ public final class TableWriter implements AutoCloseable {
             }
             finishTask(byteCount);
         };
-        if (sortOrder == null) {
+        partition.queuedTaskCount++;
+        if (sortOrder == null && (buffer == null || isRowGroupFull(buffer, byteCount))) {
             store.getFileExecutor().execute(task);
         } else {
-            partition.queuedTaskCount++;
             partition.lastTask = partition
                     .lastTask
                     .thenRunAsync(task, store.getFileExecutor())
@@ -276,7 +280,7 @@ public final class TableWriter implements AutoCloseable {
     private synchronized @Nullable PendingFile takeIdleFile(Partition partition) {
         PendingFile file = partition.idleFiles.poll();
         idleFileCount -= file == null ? 0 : 1;
-        partition.queuedTaskCount -= sortOrder == null ? 0 : 1;
+        partition.queuedTaskCount--;
         return file;
     }
 
@@ -285,7 +289,7 @@ public final class TableWriter implements AutoCloseable {
             throw new NyalaException(SqlState.QUERY_CANCELED, "the write was abandoned");
         }
         boolean expectsRows = sortOrder == null
-                ? !isFinishing && idleFileCount < MAX_OPEN_FILE_COUNT
+                ? (!isFinishing || partition.queuedTaskCount > 0) && idleFileCount < MAX_OPEN_FILE_COUNT
                 : partition.queuedTaskCount > 0 || (!isFinishing && partition == currentPartition);
         if (!expectsRows || file.isFull()) {
             return false;

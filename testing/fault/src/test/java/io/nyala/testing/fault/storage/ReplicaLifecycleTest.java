@@ -18,6 +18,7 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,7 +106,7 @@ class ReplicaLifecycleTest {
     }
 
     @Test
-    void replicasThatWereLostWhileTheirWriteWasOpenAreRestoredAfterItsCommit() throws Exception {
+    void replicasThatWereLostWhileTheirWriteWasOpenAreRestoredBeforeItsCommit() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of());
                 Connection first = cluster.nodes().openConnection(0);
                 Connection second = cluster.nodes().openConnection(0)) {
@@ -115,17 +116,19 @@ class ReplicaLifecycleTest {
                         connection, "BEGIN; INSERT INTO shipments SELECT 0, '', 0 FROM generate_series(1, 2)");
             }
             String faultyName = cluster.getName(2);
+            Set<Path> expectedFiles = cluster.listStoredFiles(faultyName);
             cluster.nodes().killNodes(faultyName);
             cluster.nodes().wipeDisk(faultyName);
             cluster.nodes().startNodes(faultyName);
-            cluster.waitUntilDiskMatchesMetadata(faultyName);
-
-            // Each commit follows the search that has restored the files of the previous one.
+            waitUntil(
+                    "the disk has the uncommitted files too",
+                    () -> cluster.listStoredFiles(faultyName).equals(expectedFiles));
             for (Connection connection : List.of(first, second)) {
                 LocalCluster.executeSql(connection, "COMMIT");
-                cluster.waitUntilDiskMatchesMetadata(faultyName);
             }
-            assertThat(cluster.listStoredFiles(faultyName)).hasSize(14);
+            assertThat(cluster.listStoredFiles(faultyName))
+                    .hasSize(14)
+                    .isEqualTo(cluster.listAssignedFiles(faultyName));
         }
     }
 
