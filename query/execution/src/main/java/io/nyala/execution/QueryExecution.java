@@ -89,6 +89,11 @@ final class QueryExecution implements QueryHandle {
     }
 
     @Override
+    public CompletableFuture<Void> getGrowthFuture() {
+        return memory.getGrowthFuture();
+    }
+
+    @Override
     public void cancelQuery(NyalaException cause) {
         if (failure.compareAndSet(null, cause)) {
             fragments.forEach(FragmentExecution::stopTasks);

@@ -11,6 +11,11 @@ public interface QueryHandle {
      */
     CompletableFuture<Void> getCompletionFuture();
 
+    /** Completes when the query first holds a notable part of the worker's memory. Its callbacks must not block. */
+    default CompletableFuture<Void> getGrowthFuture() {
+        return new CompletableFuture<>();
+    }
+
     /** Stops every fragment and fails the completion future with cause, unless the query has already ended. */
     void cancelQuery(NyalaException cause);
 

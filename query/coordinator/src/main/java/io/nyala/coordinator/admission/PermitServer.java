@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Grants this worker's permits: to attempts as they start, and to coordinators that wait for one. Thread-safe. */
@@ -47,12 +48,15 @@ public final class PermitServer {
 
     /**
      * Calls starter, and holds the attempt's permit until its fragments have ended. It never waits, since the attempt may
-     * already hold permits on other workers: without a permit it throws MemoryContentionException.
+     * already hold permits on other workers: without a permit it fails with MemoryContentionException. A short query
+     * needs its permit only once its state has grown.
      */
     public QueryHandle startAttempt(NodeAssignment assignment, Supplier<QueryHandle> starter) {
         ResourceRequest resources = assignment.resources();
         if (resources.getAdmission() == Admission.NONE) {
-            return starter.get();
+            QueryHandle handle = starter.get();
+            handle.getGrowthFuture().thenRun(() -> admitGrownQuery(resources, handle));
+            return handle;
         }
         List<Integer> fragmentIds = assignment.fragments().stream()
                 .map(work -> work.fragment().id())
@@ -60,9 +64,8 @@ public final class PermitServer {
         long stateBytes = QueryCost.computeNodeBytes(resources, fragmentIds, assignment.nodeCounts()::get);
         CompletableFuture<?> endFuture = CompletableFuture.completedFuture(null);
         try {
-            if (!queue.acquirePermit(resources, stateBytes, resources.getAdmission() != Admission.OPTIMISTIC)
-                    .isDone()) {
-                throw new MemoryContentionException("out of memory: no permit for another large query is available");
+            if (!acquireWithoutWaiting(resources, stateBytes)) {
+                throw createRefusal();
             }
             QueryHandle handle = starter.get();
             endFuture = handle.getCompletionFuture();
@@ -72,9 +75,38 @@ public final class PermitServer {
         }
     }
 
+    /** Whether the coordinator waits for the permits before it starts the query. */
+    public static boolean isReserved(Admission admission) {
+        return admission == Admission.RESERVED || admission == Admission.EXCLUSIVE;
+    }
+
     /** Returns the number of large queries that hold a permit on this worker. */
     public int getGrantedCount() {
         return queue.getGrantedCount();
+    }
+
+    private void admitGrownQuery(ResourceRequest shortRequest, QueryHandle handle) {
+        ResourceRequest resources = shortRequest.toBuilder()
+                .setPermitId(ThreadLocalRandom.current().nextLong())
+                .build();
+        if (acquireWithoutWaiting(resources, 0)) {
+            handle.getCompletionFuture().whenComplete((_, _) -> queue.releasePermit(resources.getPermitId()));
+        } else {
+            queue.releasePermit(resources.getPermitId());
+            // The caller is an operator, which may hold its own locks.
+            transport.getScheduler().execute(() -> handle.cancelQuery(createRefusal()));
+        }
+    }
+
+    /** The caller releases the permit whether or not it is granted. */
+    private boolean acquireWithoutWaiting(ResourceRequest resources, long stateBytes) {
+        return queue.acquirePermit(
+                        resources, stateBytes, isReserved(resources.getAdmission()) || !resources.getIsRestartable())
+                .isDone();
+    }
+
+    private static MemoryContentionException createRefusal() {
+        return new MemoryContentionException("out of memory: no permit for another large query is available");
     }
 
     private void receiveAcquire(InboundMessage message) {

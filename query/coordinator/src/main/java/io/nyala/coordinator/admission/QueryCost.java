@@ -76,10 +76,11 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
     }
 
     /** @param admission NONE for a request without estimates, which keeps the start message of a short query small */
-    public ResourceRequest createRequest(Role role, Admission admission) {
+    public ResourceRequest createRequest(Role role, Admission admission, boolean isRestartable) {
         long limitBytes = RoleLimit.QUERY_MEMORY.getValue(role);
         ResourceRequest.Builder request = ResourceRequest.newBuilder()
                 .setRoleId(role.id())
+                .setIsRestartable(isRestartable)
                 .setMemoryLimitBytes(limitBytes == Long.MAX_VALUE ? 0 : limitBytes);
         if (admission != Admission.NONE) {
             request.setAdmission(admission)

@@ -35,8 +35,8 @@ public record WorkerMemory(
                 .collect(Collectors.toMap(MemoryQuota::getName, MemoryQuota::getUsedBytes));
     }
 
-    /** The large queries that run on this worker divide the quota of the inboxes. Their receivers are assumed to be alike. */
-    public ExchangeMemory createExchangeMemory(IntSupplier largeQueryCount) {
+    /** The queries that run on this worker divide the quota of the inboxes. Their receivers are assumed to be alike. */
+    public ExchangeMemory createExchangeMemory(IntSupplier queryCount) {
         return new ExchangeMemory() {
             @Override
             public void addBytes(long deltaBytes) {
@@ -45,7 +45,7 @@ public record WorkerMemory(
 
             @Override
             public long getInboxBytes() {
-                return Math.min(inboxes.getLimitBytes() / (1 + largeQueryCount.getAsInt()), MAX_INBOX_BYTES);
+                return Math.min(inboxes.getLimitBytes() / (1 + queryCount.getAsInt()), MAX_INBOX_BYTES);
             }
         };
     }

@@ -4,6 +4,7 @@ import io.nyala.common.Futures;
 import io.nyala.coordinator.admission.AdmissionController;
 import io.nyala.coordinator.admission.CongestionMonitor;
 import io.nyala.coordinator.admission.PermitClient;
+import io.nyala.coordinator.admission.PermitServer;
 import io.nyala.coordinator.admission.QueryCost;
 import io.nyala.coordinator.history.TrackedQuery;
 import io.nyala.coordinator.schedule.Participant;
@@ -64,19 +65,19 @@ final class AdmittedQuery {
             awaitGrant(slot.getGrantFuture(), QUEUE_POLL_NANOS);
             for (int restartCount = 0; ; restartCount++) {
                 try {
-                    return runAttempts(request.withResources(cost.createRequest(role, admission)));
+                    return runAttempts(request.withResources(cost.createRequest(role, admission, isRestartable)));
                 } catch (MemoryContentionException e) {
                     if (!isRestartable || restartCount == MAX_RESTART_COUNT) {
                         throw e;
                     }
-                    admission = isReserved(admission) ? Admission.EXCLUSIVE : Admission.RESERVED;
+                    admission = PermitServer.isReserved(admission) ? Admission.EXCLUSIVE : Admission.RESERVED;
                 }
             }
         }
     }
 
     private QueryResult runAttempts(QueryRequest request) {
-        boolean isReserved = isReserved(request.resources().getAdmission());
+        boolean isReserved = PermitServer.isReserved(request.resources().getAdmission());
         try (PermitClient permits = isReserved ? new PermitClient(services.transport(), request.resources()) : null;
                 QuerySupervisor supervisor = new QuerySupervisor(services.runtime(), environment, request)) {
             Schedule schedule = supervisor.createSchedule();
@@ -98,18 +99,21 @@ final class AdmittedQuery {
         if (grantFuture.state() == Future.State.SUCCESS) {
             return;
         }
-        long startNanos = System.nanoTime();
+        // Updated during the wait, so that system.queries shows which running statements are queued.
+        long startNanos = System.nanoTime() - query.getInfo().getQueuedNanos();
+        Runnable recordQueueTime = () -> query.updateInfo(info -> info.setQueuedNanos(System.nanoTime() - startNanos));
         grantFuture.whenComplete((_, _) -> thread.wakeThread());
         services.queuedCount().incrementAndGet();
         try {
             while (!grantFuture.isDone()) {
                 thread.awaitEvents(pollNanos);
+                recordQueueTime.run();
                 services.admission().admitWaiters();
             }
             Futures.awaitResult(grantFuture);
         } finally {
             services.queuedCount().decrementAndGet();
-            query.updateInfo(info -> info.setQueuedNanos(info.getQueuedNanos() + System.nanoTime() - startNanos));
+            recordQueueTime.run();
         }
     }
 
@@ -145,9 +149,5 @@ final class AdmittedQuery {
                 .collect(Collectors.toMap(
                         Participant::getWorker,
                         node -> QueryCost.computeNodeBytes(request.resources(), node.getFragmentIds(), nodeCounts)));
-    }
-
-    static boolean isReserved(Admission admission) {
-        return admission == Admission.RESERVED || admission == Admission.EXCLUSIVE;
     }
 }

@@ -61,7 +61,7 @@ public final class QueryRunner {
                 (fragments, assignment) -> permits.startAttempt(
                         assignment,
                         () -> engine.startQuery(fragments, assignment.context(), getShare(assignment.resources()))),
-                new ExchangeService(transport, memory.createExchangeMemory(permits::getGrantedCount)),
+                new ExchangeService(transport, memory.createExchangeMemory(engine::getRunningQueryCount)),
                 loadMeter::recordDemand,
                 Thread::startVirtualThread));
         this.runtime = new AttemptRuntime(transport, membership, host, processorCount);
@@ -122,7 +122,7 @@ public final class QueryRunner {
     private static QueryShare getShare(ResourceRequest resources) {
         return new QueryShare(
                 resources.getRoleId(),
-                AdmittedQuery.isReserved(resources.getAdmission()),
+                PermitServer.isReserved(resources.getAdmission()),
                 resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes());
     }
 

@@ -208,7 +208,7 @@ public final class Session implements ClientSession {
         rollbackTransaction();
         portals.closeAll();
         finishRequest();
-        memory.setRetainedBytes(0);
+        memory.close();
     }
 
     public int getRoleId() {
@@ -318,6 +318,10 @@ public final class Session implements ClientSession {
                     SqlState.SERIALIZATION_FAILURE,
                     "could not serialize access due to a concurrent change of privileges");
         }
+    }
+
+    SessionMemory getMemory() {
+        return memory;
     }
 
     boolean isOverMemoryQuota() {

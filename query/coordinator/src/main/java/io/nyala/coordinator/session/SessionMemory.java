@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One session's charges to the quotas of its worker. Confined to the session's thread. */
+/** One session's charges to the quotas of its worker. Only addEvaluationBytes may be called by another thread. */
 final class SessionMemory {
     private static final int MIN_COUNTED_LENGTH = 64 << 10;
 
@@ -28,6 +28,8 @@ final class SessionMemory {
     private final WorkerMemory quotas;
     private long statementBytes;
     private long retainedBytes;
+    private long evaluationBytes;
+    private boolean isClosed;
 
     SessionMemory(WorkerMemory quotas) {
         this.quotas = quotas;
@@ -62,7 +64,31 @@ final class SessionMemory {
         }
     }
 
+    /**
+     * Charges the values of expressions that are evaluated outside a fragment, until the statement's end at the latest.
+     * It does not wait, since the session may already hold a part of the quota.
+     */
+    synchronized void addEvaluationBytes(long deltaBytes) {
+        long chargedBytes = isClosed ? 0 : Math.max(deltaBytes, -evaluationBytes);
+        if (chargedBytes < 0) {
+            quotas.statements().addBytes(chargedBytes);
+        } else if (chargedBytes > 0 && !quotas.statements().tryAcquire(chargedBytes)) {
+            throw new NyalaException(
+                    SqlState.OUT_OF_MEMORY,
+                    "out of memory: the values of one expression exceed what is free of this worker's %d MiB for statements"
+                            .formatted(quotas.statements().getLimitBytes() >> 20));
+        }
+        evaluationBytes += chargedBytes;
+    }
+
+    synchronized void close() {
+        releaseStatement();
+        setRetainedBytes(0);
+        isClosed = true;
+    }
+
     void releaseStatement() {
+        addEvaluationBytes(Long.MIN_VALUE);
         if (statementBytes > 0) {
             quotas.statements().addBytes(-statementBytes);
             statementBytes = 0;

@@ -294,7 +294,8 @@ public final class StatementContext {
             flushRows();
         }
         rows.forEach(buffers.computeIfAbsent(table.getId(), _ -> new InsertBuffer(table))::addRow);
-        if (buffers.values().stream().mapToLong(InsertBuffer::getByteCount).sum() > MAX_BUFFERED_BYTES) {
+        if (buffers.values().stream().mapToLong(InsertBuffer::getByteCount).sum() > MAX_BUFFERED_BYTES
+                || session.isOverMemoryQuota()) {
             flushRows();
         }
     }
@@ -364,7 +365,7 @@ public final class StatementContext {
                 getTransaction().getStartMicros(),
                 session.getStatementMicros(),
                 catalog,
-                new StatementMonitor(session.getCancellation()));
+                new StatementMonitor(session.getCancellation(), session.getMemory()));
         ColumnAllocator allocator = new ColumnAllocator(evaluationContext.monitor());
         Analyzer analyzer = new Analyzer(new AnalysisContext(
                 catalog.getSnapshot(),

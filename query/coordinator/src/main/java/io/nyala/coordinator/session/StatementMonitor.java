@@ -8,15 +8,17 @@ final class StatementMonitor implements EvaluationMonitor {
     private static final long TIME_SLICE_NANOS = 2_000_000;
 
     private final Cancellation cancellation;
+    private final SessionMemory memory;
     private volatile long sliceStartNanos = System.nanoTime();
 
-    StatementMonitor(Cancellation cancellation) {
+    StatementMonitor(Cancellation cancellation, SessionMemory memory) {
+        this.memory = memory;
         this.cancellation = cancellation;
     }
 
     @Override
     public void resizeReservation(long oldBytes, long newBytes) {
-        DETACHED.resizeReservation(oldBytes, newBytes);
+        memory.addEvaluationBytes(newBytes - oldBytes);
     }
 
     @Override

@@ -44,6 +44,17 @@ class SessionMemoryTest {
     }
 
     @Test
+    void evaluatedValuesShareTheQuotaUntilTheStatementEnds() {
+        first.addEvaluationBytes(15 << 20);
+        assertThatThrownBy(() -> second.addEvaluationBytes(6 << 20))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.OUT_OF_MEMORY);
+
+        first.releaseStatement();
+        first.addEvaluationBytes(-(15 << 20));
+        assertThat(quotas.statements().getUsedBytes()).isZero();
+    }
+
+    @Test
     void refusesAStatementThatCanNeverFit() {
         assertThatThrownBy(() -> first.reserveStatement(LARGE_STATEMENT.repeat(2), CompletableFuture::join))
                 .hasFieldOrPropertyWithValue("sqlState", SqlState.OUT_OF_MEMORY);

@@ -27,6 +27,9 @@ public final class MemoryPool {
     /** A query that holds less does not wait for the revocations of others. */
     private static final long MIN_THROTTLED_BYTES = 1 << 20;
 
+    private static final long MIN_NOTABLE_BYTES = 4 << 20;
+    private static final int NOTABLE_SHARE_DIVISOR = 64;
+
     private final MemoryAccount account;
     private final Set<QueryMemory> queries = new HashSet<>();
     private final Set<QueryMemory> throttledQueries = new HashSet<>();
@@ -178,6 +181,10 @@ public final class MemoryPool {
             startRevocations(
                     queries, account.getBytesToRevoke(waiters.isEmpty() ? 0 : waiters.element().byteCount), actions);
             wakeThrottledQueries(actions);
+            if (!query.growthFuture.isDone()
+                    && query.peakBytes > Math.max(MIN_NOTABLE_BYTES, account.limitBytes / NOTABLE_SHARE_DIVISOR)) {
+                actions.add(() -> query.growthFuture.complete(null));
+            }
             isUnderPressure = account.getGrantableBytes() < 0;
             hasRevocations = account.revokingBytes > 0;
             query.exceedsGrantLimit = query.account.getGrantableBytes() < 0;

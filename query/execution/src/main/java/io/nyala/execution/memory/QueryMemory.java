@@ -14,6 +14,7 @@ public final class QueryMemory implements AutoCloseable {
     final Consumer<NyalaException> failureHandler;
     final Set<MemoryReservation> revocableReservations = new HashSet<>();
     CompletableFuture<Void> revocationFuture = MemoryPool.READY;
+    final CompletableFuture<Void> growthFuture = new CompletableFuture<>();
     long peakBytes;
     /** Whether this is the account of a MemoryQuota, which cannot fail. */
     boolean isShared;
@@ -56,6 +57,11 @@ public final class QueryMemory implements AutoCloseable {
     /** Whether the query or the pool has pinned so much that buffers should shrink. Takes no lock. */
     public boolean isUnderPressure() {
         return exceedsGrantLimit || pool.isUnderPressure();
+    }
+
+    /** Completes when the account first holds a notable part of the pool. Its callbacks must not block. */
+    public CompletableFuture<Void> getGrowthFuture() {
+        return growthFuture;
     }
 
     public long getPeakBytes() {

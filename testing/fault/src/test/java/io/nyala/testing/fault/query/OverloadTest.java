@@ -94,6 +94,14 @@ class OverloadTest {
         runClients(connection -> assertThat(queryValue(connection, sql)).isEqualTo("50000"));
     }
 
+    /** The optimizer expects a short query, so it needs a permit only once its state has grown. */
+    @Test
+    void underestimatedQueriesThatSpillAllSucceed() {
+        String sql =
+                "SELECT count(*) FROM (SELECT id FROM generate_series(1, 50000) AS series (id) GROUP BY id HAVING max(repeat(md5(id::text), 20)) > '') AS groups";
+        runClients(connection -> assertThat(queryValue(connection, sql)).isEqualTo("50000"));
+    }
+
     @Test
     void largeStatementsWaitForMemory() throws SQLException {
         cluster.executeSql(0, "CREATE TABLE inserted (id int, note text)");
