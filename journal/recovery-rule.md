@@ -67,6 +67,10 @@ All scripted schedules passed on real processes before the simulation existed. I
 4. **Files were purged for a commit that a recovery could undo.** A compaction that no witness majority had was lost with the
    catalog's disk after the grace period, and the surviving history named deleted files. Purging now waits for the witnesses.
 
+In 3 of the next 20,000 seeded schedules the cluster waited correctly, but its message blamed the wrong side, and the simulated operator
+who followed it wiped the good disks. In two, an old catalog disk had brought back a branch with unacknowledged commits. The
+catalog now says when it is itself the fork, and then suggests no `--without`.
+
 One wrong guess: a replica that had set its log aside first counted as silent, since that log might hold a commit. But it can never
 stop being silent, so clusters with all nodes up waited forever. Its log was passed over only with evidence, so it counts as empty.
 

@@ -54,6 +54,10 @@ record HistoryChoice(
 
     /** Explains why chooseState is empty. */
     RecoveryStatus describeWait() {
+        if (knownStates.stream().anyMatch(this::outvotesCatalog)) {
+            return RecoveryMessages.createCatalogForkStatus(
+                    knownStates.getFirst().getVersion());
+        }
         MetadataState best = listCandidates()
                 .min(Comparator.comparingInt(state -> findForkedWorkers(state).size()))
                 .orElse(null);
@@ -70,6 +74,21 @@ record HistoryChoice(
                         .filter(name -> !forkedNames.contains(name))
                         .toList(),
                 forkedNames);
+    }
+
+    /** Whether state lacks a commit of the leader, and is the history of a read quorum of its witnesses. */
+    private boolean outvotesCatalog(MetadataState state) {
+        MetadataState ownState = knownStates.getFirst();
+        List<String> names = state.getWitnessNames();
+        return !keepsCommits(state, ownState)
+                && state.getLineage().getClusterId() == ownState.getLineage().getClusterId()
+                && names.stream()
+                                .map(reports::get)
+                                .filter(report -> report != null
+                                        && isContained(report, List.of(state))
+                                        && !isContained(report, List.of(ownState)))
+                                .count()
+                        >= WitnessSet.getReadQuorum(names);
     }
 
     /** Returns the most advanced state first. */

@@ -25,6 +25,17 @@ final class RecoveryMessages {
                 .build();
     }
 
+    static RecoveryStatus createCatalogForkStatus(long version) {
+        return RecoveryStatus.newBuilder()
+                .setCatalogForked(true)
+                .setReason(
+                        ("the metadata has forked: version %d of the catalog has commits that the witnesses' history lacks."
+                                        + " To keep the witnesses' history, stop the catalog replicas, move their catalog directories away,"
+                                        + " and start them (see Forks in docs/recovery.md)")
+                                .formatted(version))
+                .build();
+    }
+
     static RecoveryStatus createMinorityStatus(List<String> silentReplicaNames) {
         return RecoveryStatus.newBuilder()
                 .addAllAwaitedNames(silentReplicaNames)

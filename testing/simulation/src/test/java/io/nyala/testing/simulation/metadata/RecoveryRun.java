@@ -33,6 +33,10 @@ import java.util.stream.Stream;
 /** One run of the joint simulation: a cluster with a RecoveryWorkload, the faults and operator commands that a schedule applies, and the final checks. */
 final class RecoveryRun implements AutoCloseable {
     private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(40);
+
+    /** An operator acts only on messages that reflect the last change. */
+    private static final Duration OPERATOR_DELAY = Duration.ofSeconds(6);
+
     private static final int TOLERATED_OLD_DISK_COUNT = 2;
 
     /** What a node finds at its next start. A catalog replica's backup is a seed on an otherwise empty disk. */
@@ -260,6 +264,9 @@ final class RecoveryRun implements AutoCloseable {
         resumeNodes(nodeNames);
         nodeNames.stream().filter(this::isForeign).toList().forEach(this::restartWithEmptyDisk);
         startNodes(nodeNames);
+        if (mayFork) {
+            simulator.runFor(OPERATOR_DELAY);
+        }
         List<String> remainingNames = cluster.getWorkerNames().stream()
                 .filter(name -> !workload.removedNames.contains(name))
                 .toList();
@@ -297,8 +304,17 @@ final class RecoveryRun implements AutoCloseable {
         }
     }
 
-    /** Chooses the cluster's history for each worker that has halted, or that the catalog names as forked. */
+    /** Chooses the witnesses' history for a forked catalog, and for each worker that has halted, or that the catalog names as forked. */
     private void resolveForks() {
+        if (cluster.catalog.names.stream()
+                .anyMatch(name -> cluster.catalog
+                        .getReplica(name)
+                        .service
+                        .getRecoveryStatus()
+                        .getCatalogForked())) {
+            cluster.catalog.names.forEach(this::restartWithEmptyDisk);
+            simulator.runFor(OPERATOR_DELAY);
+        }
         for (String name : listRunningWorkers()) {
             WorkerMetadataService service = cluster.getService(name);
             if (cluster.getDisk(name).readMarker(Marker.FORKED).isPresent()
