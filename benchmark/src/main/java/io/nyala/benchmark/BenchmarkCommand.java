@@ -1,5 +1,7 @@
 package io.nyala.benchmark;
 
+import io.nyala.benchmark.metadata.PruningCommand;
+
 import io.nyala.benchmark.client.ClientPathsCommand;
 import io.nyala.benchmark.client.OverloadCommand;
 import io.nyala.benchmark.freight.FreightCommand;
@@ -24,6 +26,7 @@ import picocli.CommandLine.Command;
             ParquetCommand.class,
             OperatorCommand.class,
             OverloadCommand.class,
+            PruningCommand.class,
             TpcCommand.class,
         })
 public final class BenchmarkCommand {
