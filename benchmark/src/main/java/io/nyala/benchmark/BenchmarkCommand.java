@@ -1,13 +1,12 @@
 package io.nyala.benchmark;
 
-import io.nyala.benchmark.metadata.PruningCommand;
-
 import io.nyala.benchmark.client.ClientPathsCommand;
 import io.nyala.benchmark.client.OverloadCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
 import io.nyala.benchmark.kernel.OperatorCommand;
 import io.nyala.benchmark.metadata.MetadataCommand;
+import io.nyala.benchmark.metadata.PruningCommand;
 import io.nyala.benchmark.parquet.ParquetCommand;
 import io.nyala.benchmark.tpc.TpcCommand;
 import picocli.CommandLine;

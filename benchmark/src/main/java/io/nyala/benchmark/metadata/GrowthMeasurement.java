@@ -48,7 +48,10 @@ final class GrowthMeasurement {
     private static final int LOADER_COUNT = 32;
     private static final int SAMPLE_COUNT = 500;
     private static final List<Column> COLUMNS = IntStream.rangeClosed(1, 16)
-            .mapToObj(id -> SyntheticBounds.COLUMNS.stream().filter(column -> column.id() == id).findFirst().orElse(new Column(id, "column_" + id, id == 1 ? DataType.DATE : DataType.INTEGER, false)))
+            .mapToObj(id -> SyntheticBounds.COLUMNS.stream()
+                    .filter(column -> column.id() == id)
+                    .findFirst()
+                    .orElse(new Column(id, "column_" + id, id == 1 ? DataType.DATE : DataType.INTEGER, false)))
             .toList();
     private static final ColumnMapping MAPPING = ColumnMapping.of(COLUMNS, COLUMNS.subList(0, 2));
 
@@ -172,7 +175,8 @@ final class GrowthMeasurement {
                             random.nextInt(),
                             List.of("a" + setIndex % 10, "b" + setIndex / 10 % 10, "c" + setIndex / 100),
                             MAPPING,
-                            List.of((firstIndex + index) / 200L, (firstIndex + index) % 200L), SyntheticBounds.createBounds(firstIndex + index, random));
+                            List.of((firstIndex + index) / 200L, (firstIndex + index) % 200L),
+                            SyntheticBounds.createBounds(firstIndex + index, random));
                 })
                 .toList();
         return worker.commitChanges(

@@ -1,38 +1,37 @@
 package io.nyala.benchmark.metadata;
 
-import io.nyala.optimizer.PlanningContext;
-import io.nyala.metadata.Schema;
-import java.util.stream.IntStream;
-import java.util.Set;
-import io.nyala.optimizer.PlannedQuery;
-import io.nyala.analyzer.AnalyzedQuery;
-import io.nyala.function.SessionFunctions;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.plan.ColumnAllocator;
-import java.util.SplittableRandom;
-import io.nyala.vector.DataType;
-import java.util.List;
-import io.nyala.analyzer.Analyzer;
-import java.time.ZoneId;
-import io.nyala.parser.SqlParser;
-import io.nyala.metadata.NewFile;
-import io.nyala.function.EvaluationContext;
-import java.time.Duration;
-import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.ColumnMapping;
-import java.util.ArrayList;
-import io.nyala.metadata.Change;
 import io.nyala.analyzer.AnalysisContext;
-import java.util.stream.Stream;
-import java.util.random.RandomGenerator;
-import io.nyala.metadata.WriteStatistics;
-import io.nyala.metadata.FileIds;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.codec.Blob;
-
+import io.nyala.analyzer.AnalyzedQuery;
+import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.Parameters;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.NewFile;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.QueryPlanner;
+import io.nyala.parser.SqlParser;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.vector.DataType;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -42,7 +41,8 @@ public final class PruningCommand implements Runnable {
     private static final int TABLE_ID = MetadataSnapshot.FIRST_OBJECT_ID;
     private static final int FILES_PER_COMMIT = 100_000;
     private static final Duration DURATION_PER_QUERY = Duration.ofSeconds(1);
-    private static final EvaluationContext CONTEXT = new EvaluationContext(ZoneId.of("Europe/Berlin"), 0, 0, SessionFunctions.UNAVAILABLE);
+    private static final EvaluationContext CONTEXT =
+            new EvaluationContext(ZoneId.of("Europe/Berlin"), 0, 0, SessionFunctions.UNAVAILABLE);
     private static final List<String> QUERIES = List.of(
             "SELECT * FROM t WHERE day = '2020-06-01' AND gateway = 7 AND temperature > 0",
             "SELECT * FROM t WHERE id = 123456789",
@@ -62,7 +62,9 @@ public final class PruningCommand implements Runnable {
             for (boolean isDayFirst : List.of(true, false)) {
                 String prefix = "%,d files by %s: ".formatted(fileCount, isDayFirst ? "day" : "gateway");
                 MetadataState state = createTable(fileCount, isDayFirst);
-                long byteCount = state.indexBlobs().values().stream().mapToLong(Blob::getSizeBytes).sum();
+                long byteCount = state.indexBlobs().values().stream()
+                        .mapToLong(Blob::getSizeBytes)
+                        .sum();
                 figures.addFigure(prefix + "manifest bytes per file", "%.1f".formatted((double) byteCount / fileCount));
                 QUERIES.forEach(sql -> measureQuery(state, sql, prefix, figures));
             }
@@ -74,7 +76,9 @@ public final class PruningCommand implements Runnable {
         int selectedCount = 0;
         for (long endNanos = System.nanoTime() + DURATION_PER_QUERY.toNanos(); System.nanoTime() < endNanos; ) {
             long startNanos = System.nanoTime();
-            selectedCount = planQuery(snapshot, sql).scans().stream().mapToInt(scan -> scan.files().size()).sum();
+            selectedCount = planQuery(snapshot, sql).scans().stream()
+                    .mapToInt(scan -> scan.files().size())
+                    .sum();
             times.add(Figures.getElapsedMillis(startNanos));
         }
         figures.addDistribution(prefix + sql + " reads " + selectedCount, times, "ms");
@@ -82,24 +86,51 @@ public final class PruningCommand implements Runnable {
 
     private static PlannedQuery planQuery(MetadataSnapshot snapshot, String sql) {
         ColumnAllocator allocator = new ColumnAllocator();
-        AnalyzedQuery query = new Analyzer(new AnalysisContext(snapshot, List.of("public"), "admin", (_, _) -> null, CONTEXT, Parameters.NONE, allocator))
+        AnalyzedQuery query = new Analyzer(new AnalysisContext(
+                        snapshot, List.of("public"), "admin", (_, _) -> null, CONTEXT, Parameters.NONE, allocator))
                 .analyzeQuery(SqlParser.parseQuery(sql));
-        return QueryPlanner.planQuery(query.root(), query.getResultColumns(), new PlanningContext(snapshot, CONTEXT, allocator, 250, 1L << 30, Set.of()));
+        return QueryPlanner.planQuery(
+                query.root(),
+                query.getResultColumns(),
+                new PlanningContext(snapshot, CONTEXT, allocator, 250, 1L << 30, Set.of()));
     }
 
     /** @param isDayFirst whether day or gateway leads the partition key, and so the order of each commit's manifests */
     private static MetadataState createTable(int fileCount, boolean isDayFirst) {
-        List<Column> columns = Stream.concat(Stream.of(new Column(1, "day", DataType.DATE, false), new Column(2, "gateway", DataType.INTEGER, false)), SyntheticBounds.COLUMNS.stream()).toList();
+        List<Column> columns = Stream.concat(
+                        Stream.of(
+                                new Column(1, "day", DataType.DATE, false),
+                                new Column(2, "gateway", DataType.INTEGER, false)),
+                        SyntheticBounds.COLUMNS.stream())
+                .toList();
         ColumnMapping mapping = ColumnMapping.of(SyntheticBounds.COLUMNS, List.of());
         MetadataState state = MetadataState.INITIAL
                 .withUncommitted(MetadataState.createBootstrapChanges("admin", null))
-                .withUncommitted(List.of(new Change.CreateTable(TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, isDayFirst ? List.of(1, 2) : List.of(2, 1))));
+                .withUncommitted(List.of(new Change.CreateTable(
+                        TABLE_ID,
+                        Schema.PUBLIC_ID,
+                        "t",
+                        Role.ADMINISTRATOR_ID,
+                        columns,
+                        isDayFirst ? List.of(1, 2) : List.of(2, 1))));
         RandomGenerator random = new SplittableRandom(1);
         for (int start = 0; start < fileCount; start += FILES_PER_COMMIT) {
-            List<NewFile> files = IntStream.range(start, Math.min(fileCount, start + FILES_PER_COMMIT)).mapToObj(index -> {
-                List<Object> keys = List.of(SyntheticBounds.FIRST_DAY + index / SyntheticBounds.GATEWAY_COUNT, (long) index % SyntheticBounds.GATEWAY_COUNT);
-                return new NewFile(FileIds.createFileId(1, index), random.nextLong(1 << 20), SyntheticBounds.ROW_COUNT, random.nextInt(), List.of("worker-" + index % 250), mapping, isDayFirst ? keys : keys.reversed(), SyntheticBounds.createBounds(index, random));
-            }).toList();
+            List<NewFile> files = IntStream.range(start, Math.min(fileCount, start + FILES_PER_COMMIT))
+                    .mapToObj(index -> {
+                        List<Object> keys = List.of(
+                                SyntheticBounds.FIRST_DAY + index / SyntheticBounds.GATEWAY_COUNT,
+                                (long) index % SyntheticBounds.GATEWAY_COUNT);
+                        return new NewFile(
+                                FileIds.createFileId(1, index),
+                                random.nextLong(1 << 20),
+                                SyntheticBounds.ROW_COUNT,
+                                random.nextInt(),
+                                List.of("worker-" + index % 250),
+                                mapping,
+                                isDayFirst ? keys : keys.reversed(),
+                                SyntheticBounds.createBounds(index, random));
+                    })
+                    .toList();
             state = state.withUncommitted(List.of(new Change.AddFiles(TABLE_ID, files, WriteStatistics.EMPTY)));
         }
         return state;

@@ -1,14 +1,14 @@
 package io.nyala.benchmark.metadata;
 
-import java.util.random.RandomGenerator;
-import io.nyala.metadata.bounds.BoundsCollector;
-import io.nyala.vector.DataType;
-import io.nyala.metadata.FileAttributes;
-import java.util.List;
-import java.time.LocalDate;
-import io.nyala.vector.Batch;
 import io.nyala.function.datetime.Timestamps;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.FileAttributes;
+import io.nyala.metadata.bounds.BoundsCollector;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** The bounds of files that do not exist, in which ids and times ascend with the file's index and two measures do not. */
 final class SyntheticBounds {
@@ -24,8 +24,10 @@ final class SyntheticBounds {
             new Column(6, "temperature", DataType.DOUBLE, false),
             new Column(7, "amount", DataType.BIGINT, false));
 
-    private static final List<DataType> TYPES = COLUMNS.stream().map(Column::type).toList();
-    private static final List<Integer> COLUMN_IDS = COLUMNS.stream().map(Column::id).toList();
+    private static final List<DataType> TYPES =
+            COLUMNS.stream().map(Column::type).toList();
+    private static final List<Integer> COLUMN_IDS =
+            COLUMNS.stream().map(Column::id).toList();
 
     private SyntheticBounds() {}
 
@@ -34,9 +36,21 @@ final class SyntheticBounds {
         long dayMicros = (FIRST_DAY + fileIndex / GATEWAY_COUNT) * Timestamps.MICROS_PER_DAY;
         long firstSensorId = fileIndex % GATEWAY_COUNT * 500;
         BoundsCollector collector = new BoundsCollector(COLUMNS, COLUMN_IDS);
-        collector.addBatch(Batch.fromRows(TYPES, List.of(
-                List.of(fileIndex * ROW_COUNT, dayMicros + random.nextInt(60_000_000), firstSensorId, random.nextDouble(-25, -20), random.nextLong(100)),
-                List.of((fileIndex + 1) * ROW_COUNT - 1, dayMicros + Timestamps.MICROS_PER_DAY - 1 - random.nextInt(60_000_000), firstSensorId + 499, random.nextDouble(30, 35), random.nextLong(900_000, 1_000_000)))));
+        collector.addBatch(Batch.fromRows(
+                TYPES,
+                List.of(
+                        List.of(
+                                fileIndex * ROW_COUNT,
+                                dayMicros + random.nextInt(60_000_000),
+                                firstSensorId,
+                                random.nextDouble(-25, -20),
+                                random.nextLong(100)),
+                        List.of(
+                                (fileIndex + 1) * ROW_COUNT - 1,
+                                dayMicros + Timestamps.MICROS_PER_DAY - 1 - random.nextInt(60_000_000),
+                                firstSensorId + 499,
+                                random.nextDouble(30, 35),
+                                random.nextLong(900_000, 1_000_000)))));
         return collector.build();
     }
 }

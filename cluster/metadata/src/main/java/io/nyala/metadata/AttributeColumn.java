@@ -9,6 +9,11 @@ public interface AttributeColumn {
 
     long getMaximum();
 
+    /** Returns a lower bound of the values of the files from firstIndex to endIndex - 1. */
+    long findMinimum(int firstIndex, int endIndex);
+
+    long findMaximum(int firstIndex, int endIndex);
+
     boolean hasValue(int fileIndex);
 
     /** The result is arbitrary for a file without a value. */

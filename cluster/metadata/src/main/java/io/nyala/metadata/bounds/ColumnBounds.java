@@ -15,10 +15,13 @@ public interface ColumnBounds {
 
     /** For a column that files hold. */
     static ColumnBounds ofStoredColumn(TableMetadata table, Manifest manifest, int columnId, DataType type) {
-        return StoredBounds.readBounds(table, manifest, columnId, type);
+        return PackedBounds.readBounds(table, manifest, columnId, type);
     }
 
     ValueBounds getManifestBounds();
+
+    /** Returns bounds of the files from firstIndex to endIndex - 1. */
+    ValueBounds getBlockBounds(int firstIndex, int endIndex);
 
     ValueBounds getFileBounds(int fileIndex);
 
@@ -29,6 +32,11 @@ public interface ColumnBounds {
     record Constant(ValueBounds bounds) implements ColumnBounds {
         @Override
         public ValueBounds getManifestBounds() {
+            return bounds;
+        }
+
+        @Override
+        public ValueBounds getBlockBounds(int firstIndex, int endIndex) {
             return bounds;
         }
 

@@ -26,6 +26,11 @@ final class KeyBounds implements ColumnBounds {
     }
 
     @Override
+    public ValueBounds getBlockBounds(int firstIndex, int endIndex) {
+        return getManifestBounds();
+    }
+
+    @Override
     public ValueBounds getFileBounds(int fileIndex) {
         keys = keys == null ? manifest.getKeyVector(keyIndex, type) : keys;
         return ValueBounds.ofValue(keys.getValue(type, fileIndex));

@@ -53,6 +53,24 @@ record PackedAttribute(int tag, PackedColumn packed, long range, boolean isCompl
     }
 
     @Override
+    public long findMinimum(int firstIndex, int endIndex) {
+        long minimum = Long.MAX_VALUE;
+        for (int index = firstIndex; index < endIndex; index++) {
+            minimum = Math.min(minimum, packed.getValue(index));
+        }
+        return minimum;
+    }
+
+    @Override
+    public long findMaximum(int firstIndex, int endIndex) {
+        long maximum = Long.MIN_VALUE;
+        for (int index = firstIndex; index < endIndex; index++) {
+            maximum = Math.max(maximum, packed.getValue(index));
+        }
+        return maximum;
+    }
+
+    @Override
     public boolean hasValue(int fileIndex) {
         return isComplete
                 || (packed.buffer().get(getBitmapOffset() + fileIndex / Byte.SIZE) >> (fileIndex % Byte.SIZE) & 1) != 0;

@@ -18,8 +18,10 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Narrows the partitions of one scan to the files whose column bounds admit its filter: manifests first, then their files. */
+/** Narrows the partitions of one scan to the files whose column bounds admit its filter: manifests, blocks of adjacent files, then files. */
 final class FilePruner {
+    private static final int BLOCK_FILE_COUNT = 32;
+
     private static final class Conjunct {
         final Expression expression;
         final BoundsEvaluator evaluator;
@@ -99,8 +101,12 @@ final class FilePruner {
         Outcome[] outcomes = new Outcome[testedConjuncts.length];
         int[] loadedFileIndexes = new int[columns.length];
         Arrays.fill(loadedFileIndexes, -1);
-        for (int index = 0; index < selection.fileCount(); index++) {
-            int fileIndex = selection.getFileIndex(index);
+        for (int index = 0; index < selection.fileCount(); ) {
+            if (index % BLOCK_FILE_COUNT == 0 && excludesBlock(selection, index, columns, testedConjuncts)) {
+                index += BLOCK_FILE_COUNT;
+                continue;
+            }
+            int fileIndex = selection.getFileIndex(index++);
             boolean isExcluded = false;
             for (int conjunctIndex = 0; conjunctIndex < outcomes.length && !isExcluded; conjunctIndex++) {
                 BoundsEvaluator evaluator = testedConjuncts[conjunctIndex].evaluator;
@@ -120,6 +126,28 @@ final class FilePruner {
             }
         }
         return new FileSelection(selection.manifest(), fileIndexes.elements(), fileIndexes.size(), matchingFiles::get);
+    }
+
+    /** Tests the selected files from firstIndex on. It declines if they are too few or too far apart to repay the test. */
+    private boolean excludesBlock(
+            FileSelection selection, int firstIndex, @Nullable ColumnBounds[] columns, Conjunct[] testedConjuncts) {
+        if (selection.fileCount() - firstIndex < BLOCK_FILE_COUNT) {
+            return false;
+        }
+        int firstFileIndex = selection.getFileIndex(firstIndex);
+        int endFileIndex = selection.getFileIndex(firstIndex + BLOCK_FILE_COUNT - 1) + 1;
+        if (endFileIndex - firstFileIndex > 4 * BLOCK_FILE_COUNT) {
+            return false;
+        }
+        for (Conjunct conjunct : testedConjuncts) {
+            for (int columnIndex : conjunct.evaluator.getUsedColumnIndexes()) {
+                bounds[columnIndex] = requireNonNull(columns[columnIndex]).getBlockBounds(firstFileIndex, endFileIndex);
+            }
+            if (conjunct.evaluator.evaluateCondition(bounds) == Outcome.NO_ROW) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether every row of the file satisfies all testedConjuncts. */

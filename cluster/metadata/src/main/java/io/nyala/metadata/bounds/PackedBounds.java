@@ -20,7 +20,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads in place what BoundsCodec has stored. A file whose mapping lacks the column has only NULLs. */
-final class StoredBounds implements ColumnBounds {
+final class PackedBounds implements ColumnBounds {
     private final BoundsCodec codec;
     private final @Nullable AttributeColumn[] attributes;
     private final @Nullable AttributeColumn flags;
@@ -28,7 +28,7 @@ final class StoredBounds implements ColumnBounds {
     private final BitSet filesWithoutColumn = new BitSet();
     private final int fileCount;
 
-    private StoredBounds(Manifest manifest, BoundsCodec codec) {
+    private PackedBounds(Manifest manifest, BoundsCodec codec) {
         this.codec = codec;
         attributes = manifest.findAttributes(codec.getFirstTag(), BoundsCodec.TAG_COUNT);
         flags = attributes[FLAGS];
@@ -37,7 +37,7 @@ final class StoredBounds implements ColumnBounds {
     }
 
     static ColumnBounds readBounds(TableMetadata table, Manifest manifest, int columnId, DataType type) {
-        StoredBounds bounds = new StoredBounds(manifest, new BoundsCodec(columnId, type));
+        PackedBounds bounds = new PackedBounds(manifest, new BoundsCodec(columnId, type));
         if (bounds.flags == null || !bounds.flags.isComplete()) {
             bounds.findFilesWithoutColumn(table, manifest, columnId);
         }
@@ -49,13 +49,14 @@ final class StoredBounds implements ColumnBounds {
 
     @Override
     public ValueBounds getManifestBounds() {
-        if (flags == null || !flags.isComplete() || flags.getMaximum() >= UNBOUNDED) {
-            return ValueBounds.UNKNOWN;
-        }
-        boolean mayHaveNull = flags.getMinimum() != flags.getMaximum() || (flags.getMaximum() & HAS_NULL) != 0;
-        return minimums == null
-                ? ValueBounds.ONLY_NULL
-                : decodeRange(AttributeColumn::getMinimum, AttributeColumn::getMaximum, mayHaveNull);
+        return combineFiles(AttributeColumn::getMinimum, AttributeColumn::getMaximum);
+    }
+
+    @Override
+    public ValueBounds getBlockBounds(int firstIndex, int endIndex) {
+        return combineFiles(
+                attribute -> attribute.findMinimum(firstIndex, endIndex),
+                attribute -> attribute.findMaximum(firstIndex, endIndex));
     }
 
     @Override
@@ -75,6 +76,15 @@ final class StoredBounds implements ColumnBounds {
     @Override
     public boolean isExact(int fileIndex) {
         return flags != null && flags.hasValue(fileIndex) && flags.getValue(fileIndex) < INEXACT;
+    }
+
+    private ValueBounds combineFiles(
+            ToLongFunction<AttributeColumn> minimumReader, ToLongFunction<AttributeColumn> maximumReader) {
+        if (flags == null || !flags.isComplete() || flags.getMaximum() >= UNBOUNDED) {
+            return ValueBounds.UNKNOWN;
+        }
+        boolean mayHaveNull = flags.getMinimum() != flags.getMaximum() || (flags.getMaximum() & HAS_NULL) != 0;
+        return minimums == null ? ValueBounds.ONLY_NULL : decodeRange(minimumReader, maximumReader, mayHaveNull);
     }
 
     private ValueBounds decodeRange(
