@@ -3,6 +3,7 @@ package io.nyala.function;
 import static io.nyala.common.SqlState.QUERY_CANCELED;
 
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.function.cast.Coercions;
 import io.nyala.function.cast.ValueCasts;
 import io.nyala.function.evaluator.ComparisonSimplifier;
@@ -38,6 +39,9 @@ public final class ConstantFolder {
 
     /** The estimated size of an array, relative to the text from which it is parsed. */
     private static final int MAX_SPLIT_GROWTH_FACTOR = 32;
+
+    /** The memory that folding may use whatever its operands are. It is charged to no budget. */
+    private static final long MIN_FOLDING_BYTES = 8 * MAX_LITERAL_BYTES;
 
     private static final Batch ONE_ROW = new Batch(new Vector[0], 1);
 
@@ -92,7 +96,12 @@ public final class ConstantFolder {
     /** Returns node itself if it fails, or if it takes too long or its value is too large for a plan. */
     private Expression evaluateNode(Expression node) {
         try {
-            Object value = evaluateConstant(node, context.withMonitor(new FoldingMonitor()));
+            long inputBytes = 0;
+            for (Expression child : node.getChildren()) {
+                inputBytes += ValueLimits.estimateBytes(((Literal) child).value());
+            }
+            long limitBytes = MIN_FOLDING_BYTES + 4 * MAX_SPLIT_GROWTH_FACTOR * inputBytes;
+            Object value = evaluateConstant(node, context.withMonitor(new FoldingMonitor(limitBytes)));
             long operandBytes = 0;
             for (Expression child : node.getChildren()) {
                 Object operand = ((Literal) child).value();
@@ -111,10 +120,18 @@ public final class ConstantFolder {
     private static final class FoldingMonitor implements EvaluationMonitor {
         private static final int MAX_CHECK_COUNT = 200;
 
+        private final long limitBytes;
         private int checkCount;
+
+        FoldingMonitor(long limitBytes) {
+            this.limitBytes = limitBytes;
+        }
 
         @Override
         public void resizeReservation(long oldBytes, long newBytes) {
+            if (newBytes > limitBytes) {
+                throw new NyalaException(SqlState.OUT_OF_MEMORY, "a constant expression is too large to fold");
+            }
             DETACHED.resizeReservation(oldBytes, newBytes);
         }
 

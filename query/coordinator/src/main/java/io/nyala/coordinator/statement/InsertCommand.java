@@ -11,7 +11,6 @@ import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.function.ConstantFolder;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.EvaluationMonitor;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.kernel.ValueLimits;
 import io.nyala.metadata.Change;
@@ -145,8 +144,9 @@ final class InsertCommand implements Explainable {
             for (int index = 0; index < row.length; index++) {
                 row[index] = ConstantFolder.evaluateConstant(expressions.get(index), evaluationContext);
                 if (!(expressions.get(index) instanceof Expression.Literal)) {
-                    computedBytes += ValueLimits.estimateBytes(row[index]);
-                    EvaluationMonitor.DETACHED.resizeReservation(0, computedBytes);
+                    long valueBytes = ValueLimits.estimateBytes(row[index]);
+                    evaluationContext.monitor().resizeReservation(computedBytes, computedBytes + valueBytes);
+                    computedBytes += valueBytes;
                 }
                 Column column = table.getColumns().get(index);
                 if (row[index] == null && column.notNull()) {

@@ -1,0 +1,48 @@
+# Admission without a central queue
+
+**Problem.** On four workers with 1 GB heaps, 24 of 32 concurrent groupings failed that each took 0.5 s alone, and eight long
+scans kept a 20 ms query waiting for 30 s. A coordinator had one queue, whose bound said nothing about memory or other coordinators.
+
+## Where large queries wait
+
+These were compared by reasoning; only the last was built.
+
+| Option | Objection |
+|---|---|
+| Slots for large queries on each coordinator | 250 coordinators with one query each still meet on the same workers |
+| Workers queue the start messages, oldest first, and admit an older one beyond their capacity | No deadlock, but a partly started query holds inboxes, and its waiting workers look late to hedging |
+| Ask every worker before the start | A round to 250 workers, 33 ms at the median, for every wide query, also on an idle cluster |
+| Lock the workers one by one | 250 round trips |
+| **Start at once; after a refusal, wait in name order** | Free without contention. A refused start wastes a few milliseconds |
+
+After each grant the coordinator tries all later workers in parallel, and releases those behind the first refusal. A simulation
+runs 100 queries over random sets of 12 workers, with cancellations, and with a killed or frozen holder.
+
+## Estimates are wrong
+
+The first version trusted the optimizer's class. 64 groupings of 200,000 rows with 320-byte values were all "short", ran at once,
+and filled 512 MB heaps, although their accounted state spilled: each also had a 16 MiB inbox and batches in flight.
+
+| 64 such queries, four workers, busy machine, one run each | Failed | Total, s | Collections on one worker, s | Slowest short query, s |
+|---|---|---|---|---|
+| Class by estimate only | 3 | 66.8 | 36.3 | 16.8 |
+| A permit once a query holds 1/64 of the pool, and windows divided by the running queries | 0 | 17.1 | 5.4 | 0.9 |
+
+The two changes were not measured apart. State that cannot spill needs one more step, since a permit reserves nothing: a query that the
+pool evicts twice runs with exclusive permits. Only the pool's error leads there, not the query's own limit, so a query that can never fit
+does not get to block the others.
+
+On the coordinator, a short query stops counting after 100 ms, so that underestimated ones cannot fill the lane.
+
+## Fairness
+
+Order alone does not help when one analyst's queries hold every permit for an hour. A quarter of the capacity is therefore kept for a
+role, or a size class, that has none. The old scheduler served long queries in turn, which gave 50 queries 50 shares.
+
+Limits of roles are per worker. A count for the cluster would need an owner, and a round trip to it for every short query.
+
+## Shedding after a rack fault
+
+When a rack returned to the fleet, the backlog congested more than a twentieth of the workers for over 5 s, and 47 queries were
+refused. Shedding now does not begin for 30 s after 4% of the workers changed availability. If it has begun it goes on, so that workers
+which flap under overload do not switch it off. This has a unit test, and was not run on a fleet.
