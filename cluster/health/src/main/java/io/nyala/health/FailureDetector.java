@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,8 @@ final class FailureDetector {
     /** At most one worker in this many is flagged slow: more reports than that mean overload, not slow nodes. */
     private static final int WORKERS_PER_SLOW_FLAG = 10;
 
+    private static final int MIN_SILENT_RACK_COUNT = 3;
+
     /** The effects of the detector. Neither method calls back before it returns. */
     interface Output {
         void publishMember(Member member);
@@ -46,6 +49,13 @@ final class FailureDetector {
     private static final class Worker {
         Member member;
         int load;
+        int calibrationMicros;
+        /** The worker that has reported it silent since its last heartbeat. */
+        @Nullable
+        String silenceReporterName;
+        /** Two workers have done so, or its rack seems to be cut off. */
+        boolean isReportedSilent;
+
         long silentNanos;
         long slowNanos;
         long slowEvidenceNanos;
@@ -87,12 +97,16 @@ final class FailureDetector {
     }
 
     /** Returns false if the sender's incarnation is dead or superseded; the sender learns that from the topic. */
-    boolean recordHeartbeat(Member member, int load) {
+    boolean recordHeartbeat(Member member, int load, int calibrationMicros) {
         Worker worker = mergeMember(member);
         if (worker.member.getIncarnation() != member.getIncarnation() || Members.isDead(worker.member)) {
             return false;
         }
         worker.load = load;
+        worker.calibrationMicros = calibrationMicros;
+        worker.silenceReporterName = null;
+        worker.isReportedSilent = false;
+        updateSlowFlag(worker);
         worker.silentNanos = 0;
         worker.retryNanos = 0;
         worker.connected = true;
@@ -119,9 +133,8 @@ final class FailureDetector {
 
     void recordSlowReport(String name) {
         Worker worker = workers.get(name);
-        long slowCount = workers.values().stream()
-                .filter(other -> other.member.getSlow())
-                .count();
+        long slowCount =
+                workers.values().stream().filter(other -> other.slowNanos > 0).count();
         if (worker == null || Members.isDead(worker.member)) {
             return;
         }
@@ -129,11 +142,39 @@ final class FailureDetector {
             worker.slowEvidenceNanos = SLOW_EVIDENCE_NANOS;
         }
         boolean isPersistent = SLOW_EVIDENCE_NANOS - worker.slowEvidenceNanos >= MIN_SLOW_NANOS;
-        if (worker.member.getSlow()
-                || (isPersistent && slowCount < Math.max(1, workers.size() / WORKERS_PER_SLOW_FLAG))) {
+        if (worker.slowNanos > 0 || (isPersistent && slowCount < Math.max(1, workers.size() / WORKERS_PER_SLOW_FLAG))) {
             worker.slowNanos = SLOW_NANOS;
-            setMember(worker, worker.member.toBuilder().setSlow(true).build());
+            updateSlowFlag(worker);
         }
+    }
+
+    /** Flags a worker as slow at its second reporter, and its whole rack if the flagged workers are mostly there. */
+    void recordSilenceReport(String name, String reporterName) {
+        Worker worker = workers.get(name);
+        if (worker == null || worker.isReportedSilent || Members.isDead(worker.member)) {
+            return;
+        }
+        if (worker.silenceReporterName == null || worker.silenceReporterName.equals(reporterName)) {
+            worker.silenceReporterName = reporterName;
+            return;
+        }
+        worker.isReportedSilent = true;
+        List<Worker> liveWorkers = workers.values().stream()
+                .filter(other -> !Members.isDead(other.member))
+                .toList();
+        List<Worker> rack = liveWorkers.stream()
+                .filter(other -> other.member.getRack().equals(worker.member.getRack()))
+                .toList();
+        long rackSilentCount =
+                rack.stream().filter(other -> other.isReportedSilent).count();
+        long silentCount =
+                liveWorkers.stream().filter(other -> other.isReportedSilent).count();
+        if (rackSilentCount >= MIN_SILENT_RACK_COUNT
+                && 3 * rackSilentCount > 2 * silentCount
+                && 2 * rack.size() < liveWorkers.size()) {
+            rack.forEach(other -> other.isReportedSilent = true);
+        }
+        rack.forEach(this::updateSlowFlag);
     }
 
     /** Call every TICK_INTERVAL, and deliver waiting heartbeats between calls. */
@@ -172,10 +213,19 @@ final class FailureDetector {
 
     /** Returns the load codes in name order. */
     ByteString getLoadCodes() {
+        return encodeFigures(worker -> worker.load);
+    }
+
+    /** Returns the codes of the workers' ProcessorMeter figures in name order. */
+    ByteString getCalibrationCodes() {
+        return encodeFigures(worker -> worker.calibrationMicros);
+    }
+
+    private ByteString encodeFigures(ToIntFunction<Worker> figure) {
         byte[] codes = new byte[workers.size()];
         int index = 0;
         for (Worker worker : workers.values()) {
-            codes[index++] = Members.encodeLoad(worker.load);
+            codes[index++] = Members.encodeLoad(figure.applyAsInt(worker));
         }
         return UnsafeByteOperations.unsafeWrap(codes);
     }
@@ -195,8 +245,13 @@ final class FailureDetector {
         worker.retryNanos -= stepNanos;
         worker.slowNanos -= stepNanos;
         worker.slowEvidenceNanos -= stepNanos;
-        if (worker.member.getSlow() && worker.slowNanos <= 0) {
-            setMember(worker, worker.member.toBuilder().clearSlow().build());
+        updateSlowFlag(worker);
+    }
+
+    private void updateSlowFlag(Worker worker) {
+        boolean isSlow = worker.slowNanos > 0 || worker.isReportedSilent;
+        if (isSlow != worker.member.getSlow()) {
+            setMember(worker, worker.member.toBuilder().setSlow(isSlow).build());
         }
     }
 

@@ -55,6 +55,7 @@ public final class HealthServer implements AutoCloseable {
     private final Map<String, Member> changedMembers = new LinkedHashMap<>();
     private final List<Registration> timers = new ArrayList<>();
     private ByteString publishedLoadCodes = ByteString.EMPTY;
+    private ByteString publishedCalibrationCodes = ByteString.EMPTY;
     private volatile MembershipView view = new MembershipView(List.of());
 
     /** Starts to serve at once. */
@@ -76,6 +77,11 @@ public final class HealthServer implements AutoCloseable {
                 HealthMessageTypes.SLOW_NODE_REPORT,
                 message -> detector.recordSlowReport(
                         message.parsePayload(SlowNodeReport.parser()).getName()));
+        transport.registerHandler(
+                HealthMessageTypes.SILENCE_REPORT,
+                message -> detector.recordSilenceReport(
+                        message.parsePayload(SlowNodeReport.parser()).getName(),
+                        message.getSender().name()));
         timers.add(scheduler.scheduleRepeating(FailureDetectorConfig.TICK_INTERVAL, this::handleTick));
         timers.add(scheduler.scheduleRepeating(DIGEST_INTERVAL, this::publishDigest));
     }
@@ -102,7 +108,7 @@ public final class HealthServer implements AutoCloseable {
         Heartbeat heartbeat = message.parsePayload(Heartbeat.parser());
         String name = heartbeat.getMember().getName();
         Connection connection = message.getConnection();
-        if (detector.recordHeartbeat(heartbeat.getMember(), heartbeat.getLoad())
+        if (detector.recordHeartbeat(heartbeat.getMember(), heartbeat.getLoad(), heartbeat.getCalibrationMicros())
                 && heartbeatConnections.put(name, connection) != connection) {
             connection.addCloseListener(_ -> {
                 if (heartbeatConnections.remove(name, connection)) {
@@ -124,7 +130,13 @@ public final class HealthServer implements AutoCloseable {
         if (!loadCodes.equals(publishedLoadCodes)) {
             publishedLoadCodes = loadCodes;
             delta.setLoadCodes(loadCodes);
-        } else if (changedMembers.isEmpty()) {
+        }
+        ByteString calibrationCodes = detector.getCalibrationCodes();
+        if (!calibrationCodes.equals(publishedCalibrationCodes)) {
+            publishedCalibrationCodes = calibrationCodes;
+            delta.setCalibrationCodes(calibrationCodes);
+        }
+        if (delta.build().getSerializedSize() == 0) {
             return;
         }
         changedMembers.clear();
@@ -193,6 +205,7 @@ public final class HealthServer implements AutoCloseable {
             MemberList members = MemberList.newBuilder()
                     .addAllMembers(detector.getMembers())
                     .setLoadCodes(detector.getLoadCodes())
+                    .setCalibrationCodes(detector.getCalibrationCodes())
                     .build();
             return new TopicSnapshot(log.getLastVersion(), members.toByteString());
         }

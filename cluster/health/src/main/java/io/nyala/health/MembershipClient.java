@@ -57,6 +57,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private final String localName;
     private final TopicSubscriber subscriber;
     private final PeerMonitor peerMonitor;
+    private final SilenceReporter silenceReporter;
     private final List<Consumer<MembershipView>> listeners = new CopyOnWriteArrayList<>();
     /** The records of all workers other than the local one. */
     private final SortedMap<String, Member> members = new TreeMap<>();
@@ -64,6 +65,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private final SortedMap<String, Member> publishedMembers = new TreeMap<>();
 
     private ByteString loadCodes = ByteString.EMPTY;
+    private ByteString calibrationCodes = ByteString.EMPTY;
     private @Nullable Connection serviceConnection;
     private Registration heartbeatTimer = () -> {};
     private boolean joined;
@@ -73,11 +75,14 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private boolean saveScheduled;
     private volatile boolean serviceConnected;
     private volatile IntSupplier loadSupplier = () -> 0;
+    private volatile IntSupplier calibrationSupplier = () -> 0;
     private volatile MembershipView view;
 
     /** Loads the stored view. Call it before anything uses transport, since it may raise the incarnation. */
     public MembershipClient(RpcTransport transport, MembershipConfig config, ViewStore store) {
         this.transport = transport;
+        this.silenceReporter =
+                new SilenceReporter(transport, name -> sendReport(HealthMessageTypes.SILENCE_REPORT, name));
         this.scheduler = transport.getScheduler();
         this.config = config;
         this.store = store;
@@ -152,11 +157,25 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     @Override
     public void reportSlowNode(String workerName) {
+        sendReport(HealthMessageTypes.SLOW_NODE_REPORT, workerName);
+    }
+
+    @Override
+    public void checkLatePeer(WorkerInfo peer) {
+        transport.getScheduler().execute(() -> silenceReporter.pingPeer(peer));
+    }
+
+    /** Sets the source of this worker's ProcessorMeter figure, which is read once a second on the scheduler. */
+    public void setCalibrationSupplier(IntSupplier supplier) {
+        calibrationSupplier = supplier;
+    }
+
+    private void sendReport(int messageType, String workerName) {
         if (serviceConnected) {
             transport
                     .getConnection(config.serviceAddress(), Lane.CONTROL)
                     .send(
-                            HealthMessageTypes.SLOW_NODE_REPORT,
+                            messageType,
                             SlowNodeReport.newBuilder().setName(workerName).build());
         }
     }
@@ -211,6 +230,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                     Heartbeat.newBuilder()
                             .setMember(getLocalMember())
                             .setLoad(loadSupplier.getAsInt())
+                            .setCalibrationMicros(calibrationSupplier.getAsInt())
                             .build());
         }
         seedService(connection);
@@ -325,13 +345,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private MembershipView buildView() {
-        Map<String, Integer> loads = HashMap.newHashMap(publishedMembers.size());
-        // The last digest before an outage may show congestion, for which queries would be refused until it ends.
-        if (serviceConnected && loadCodes.size() == publishedMembers.size()) {
-            for (String name : publishedMembers.keySet()) {
-                loads.put(name, Members.decodeLoad(loadCodes.byteAt(loads.size())));
-            }
-        }
+        Map<String, Integer> loads = decodeFigures(loadCodes);
         List<WorkerInfo> workers = new ArrayList<>(members.size() + 1);
         for (Member member : members.values()) {
             String name = member.getName();
@@ -344,7 +358,18 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
             Member localMember = getLocalMember().toBuilder().setSlow(slow).build();
             workers.add(WorkerInfo.createFrom(localMember, loads.getOrDefault(localName, 0), true));
         }
-        return new MembershipView(workers);
+        return new MembershipView(workers, decodeFigures(calibrationCodes));
+    }
+
+    private Map<String, Integer> decodeFigures(ByteString codes) {
+        Map<String, Integer> figures = HashMap.newHashMap(publishedMembers.size());
+        // The last digest before an outage may show congestion, for which queries would be refused until it ends.
+        if (serviceConnected && codes.size() == publishedMembers.size()) {
+            for (String name : publishedMembers.keySet()) {
+                figures.put(name, Members.decodeLoad(codes.byteAt(figures.size())));
+            }
+        }
+        return figures;
     }
 
     private final class MonitorOwner implements PeerMonitor.Owner {
@@ -424,6 +449,9 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
             }
             if (!list.getLoadCodes().isEmpty()) {
                 loadCodes = list.getLoadCodes();
+            }
+            if (!list.getCalibrationCodes().isEmpty()) {
+                calibrationCodes = list.getCalibrationCodes();
             }
             return list.getMembersCount() > 0;
         }

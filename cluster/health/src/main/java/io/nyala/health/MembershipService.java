@@ -24,4 +24,7 @@ public interface MembershipService {
 
     /** Reports that workerName was late relative to its peers. After repeated reports it is slow for about 30 s. */
     void reportSlowNode(String workerName);
+
+    /** Pings a late peer. If several workers find it silent, it is slow until its next heartbeat. */
+    default void checkLatePeer(WorkerInfo peer) {}
 }

@@ -9,11 +9,28 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable view of the latest known incarnation of every worker. A worker's absence does not mean it is dead. */
 public final class MembershipView {
+    /** With fewer workers each is needed by most queries, and a noisy figure would unbalance them. */
+    private static final int MIN_CALIBRATED_COUNT = 16;
+
+    private final Map<String, Integer> calibrationMicros;
+    private final double medianMicros;
     private final List<WorkerInfo> workers;
     private final List<WorkerInfo> availableWorkers;
     private final Map<String, WorkerInfo> workersByName;
 
     public MembershipView(Collection<WorkerInfo> workers) {
+        this(workers, Map.of());
+    }
+
+    /** @param calibrationMicros the figure of each worker's ProcessorMeter, or 0 */
+    public MembershipView(Collection<WorkerInfo> workers, Map<String, Integer> calibrationMicros) {
+        int[] figures = calibrationMicros.values().stream()
+                .mapToInt(Integer::intValue)
+                .filter(micros -> micros > 0)
+                .sorted()
+                .toArray();
+        this.calibrationMicros = calibrationMicros;
+        this.medianMicros = figures.length < MIN_CALIBRATED_COUNT ? 0 : figures[figures.length / 2];
         this.workers =
                 workers.stream().sorted(Comparator.comparing(WorkerInfo::name)).toList();
         this.availableWorkers =
@@ -32,6 +49,12 @@ public final class MembershipView {
     /** Returns the workers that are ALIVE and not draining, in name order. */
     public List<WorkerInfo> getAvailableWorkers() {
         return availableWorkers;
+    }
+
+    /** Returns how many times longer the worker computes than the median worker, or 1 if that is unknown. */
+    public double getSlowness(String name) {
+        int micros = calibrationMicros.getOrDefault(name, 0);
+        return micros == 0 || medianMicros == 0 ? 1 : micros / medianMicros;
     }
 
     public boolean isAlive(String name) {

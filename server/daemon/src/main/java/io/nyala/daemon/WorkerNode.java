@@ -18,6 +18,7 @@ import io.nyala.execution.spill.SpillConfig;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
+import io.nyala.health.ProcessorMeter;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.proto.RecoveryStatus;
@@ -75,6 +76,7 @@ final class WorkerNode implements Node {
                 .orElse(transport.getLocalAddress().host());
         membership = context.startMembership(
                 MembershipConfig.forWorker(settings.getValue(Setting.HEALTH_ADDRESS), rack), dataDirectory);
+        membership.setCalibrationSupplier(new ProcessorMeter()::measureMicros);
         metadata = context.addResource(WorkerMetadataService.start(
                 new MetadataConfig(dataDirectory.resolve("metadata"), settings.getValue(Setting.CATALOG_ADDRESSES)),
                 transport,

@@ -10,6 +10,8 @@ import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.coordinator.spool.ResultSpool;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.plan.Tune;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Registration;
 import io.nyala.worker.Failures;
@@ -31,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
+    /** With less work than this on each node, an attempt overtakes the heavy queries that raise the loads. */
+    private static final double CHEAP_WORK_NANOS = 15e6;
+
+    private static final double MAX_CHEAP_TAIL_FACTOR = 2;
 
     /** @param reporter the node that observed the failure */
     record Outcome(@Nullable Failure failure, WorkerInfo reporter) {}
@@ -91,7 +97,9 @@ final class Attempt {
         this.startNanos = runtime.getNanos();
         this.encoder = new StartEncoder(attemptId, writeId, environment.queryId(), request, schedule);
         this.backups = new BackupScans(runtime, environment, request, schedule, encoder, attemptId);
-        this.tailFactor = runtime.getTailFactor();
+        boolean isCheap = schedule.participants().stream().allMatch(node -> node.getWorkNanos() < CHEAP_WORK_NANOS);
+        this.tailFactor =
+                Math.min(runtime.getTailFactor(), isCheap ? Tune.get("ct", MAX_CHEAP_TAIL_FACTOR) : Double.MAX_VALUE);
         this.nodes = schedule.participants().stream()
                 .map(participant -> new Node(participant.getWorker()))
                 .toList();
@@ -176,6 +184,7 @@ final class Attempt {
         }
         for (int nodeIndex : lateIndexes) {
             backups.startGroup(nodeIndex, backupExclusions.createCopy());
+            runtime.getMembership().checkLatePeer(getWorker(nodeIndex));
         }
     }
 
@@ -187,7 +196,11 @@ final class Attempt {
                     .thenAccept(statistics ->
                             environment.events().postEvent(() -> recordProgress(nodeIndex, statistics), false));
         }
-        return lateness.findLateNodes(getLatenessNanos(getElapsedNanos()));
+        MembershipView view = runtime.getMembership().getView();
+        return lateness.findLateNodes(getLatenessNanos(getElapsedNanos()), nodeIndex -> {
+            WorkerInfo current = view.findWorker(getWorker(nodeIndex).name());
+            return current != null && (current.slow() || current.state() != WorkerState.ALIVE);
+        });
     }
 
     boolean hasAllStatistics() {
@@ -235,7 +248,12 @@ final class Attempt {
         if (report.getBackupId() != 0) {
             if (backups.recordReport(report, elapsedNanos)) {
                 scans.recordReplacement(report.getNodeIndex());
-                lateness.recordReplacement(report.getNodeIndex(), getLatenessNanos(elapsedNanos));
+                if (schedule.replaceableFragmentIds()
+                        .containsAll(schedule.participants()
+                                .get(report.getNodeIndex())
+                                .getFragmentIds())) {
+                    lateness.recordReplacement(report.getNodeIndex(), getLatenessNanos(elapsedNanos));
+                }
             }
             return;
         }

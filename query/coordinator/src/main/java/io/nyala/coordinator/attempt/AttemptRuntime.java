@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.schedule.Exclusions;
 import io.nyala.coordinator.schedule.PeerLatencies;
+import io.nyala.coordinator.schedule.SchedulingHistory;
 import io.nyala.coordinator.schedule.SchedulingInput;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.plan.Tune;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
@@ -35,7 +37,7 @@ public final class AttemptRuntime {
     /** Counts nanoseconds of estimated work. */
     private final TokenBucket backupBudget = new TokenBucket(0.15, 500_000_000);
 
-    private final PeerLatencies latencies;
+    private final SchedulingHistory history;
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
     private volatile double tailFactor = 1;
 
@@ -45,9 +47,10 @@ public final class AttemptRuntime {
         this.membership = membership;
         this.host = host;
         this.processorCount = processorCount;
-        this.latencies = new PeerLatencies(transport.getScheduler());
+        this.history = new SchedulingHistory(transport.getScheduler());
         transport.registerHandler(
                 MessageTypes.REPORT, message -> receiveReport(message.parsePayload(NodeReport.parser())));
+        membership.addListener(history.returningWorkers()::recordView);
         membership.addListener(dispatchLog::recordDeaths);
         membership.addListener(view -> attempts.values().forEach(attempt -> attempt.postView(view)));
     }
@@ -64,10 +67,10 @@ public final class AttemptRuntime {
                 replicaSetId -> request.snapshot().getReplicaSet(replicaSetId).workerNames(),
                 request.replicaConfirmations(),
                 exclusions,
-                latencies,
+                history,
                 processorCount,
                 request.options().nodeOpeningMicros() * 1000L,
-                request.allowsRepeatedWork(),
+                request.allowsRepeatedWork() && Tune.get("bk", 1) > 0,
                 random);
     }
 
@@ -125,6 +128,6 @@ public final class AttemptRuntime {
     }
 
     PeerLatencies getLatencies() {
-        return latencies;
+        return history.latencies();
     }
 }

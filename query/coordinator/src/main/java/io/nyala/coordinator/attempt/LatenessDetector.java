@@ -3,6 +3,7 @@ package io.nyala.coordinator.attempt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -13,6 +14,7 @@ final class LatenessDetector {
     private static final long MIN_LATENESS_NANOS = 300_000_000;
     private static final long PROBE_DELAY_NANOS = 120_000_000;
     private static final long PROBE_TIMEOUT_NANOS = 200_000_000;
+    private static final long FLAGGED_PROBE_TIMEOUT_NANOS = 50_000_000;
     /** While reports keep arriving nobody is probed, since probes would compete with them. */
     private static final long QUIET_NANOS = 40_000_000;
 
@@ -85,8 +87,15 @@ final class LatenessDetector {
         return nodeIndexes;
     }
 
-    /** Names no node if many are late, which is overload and not a slow node. */
-    LateNodes findLateNodes(long nowNanos) {
+    /**
+     * Names no node if many are slow, which is overload. Silent nodes may be as many as a rack.
+     *
+     * @param isFlagged whether the membership view marks a node as slow or suspect, which shortens its probe's timeout
+     */
+    LateNodes findLateNodes(long nowNanos, IntPredicate isFlagged) {
+        if (nowNanos < PROBE_DELAY_NANOS) {
+            return new LateNodes(List.of(), false);
+        }
         List<Node> scanners =
                 nodes.stream().skip(1).filter(node -> node.workNanos > 0).toList();
         List<Node> finishedPeers =
@@ -103,7 +112,11 @@ final class LatenessDetector {
             if (node.isFinished || nowNanos < node.exemptUntilNanos) {
                 continue;
             }
-            if (node.probeSentNanos >= 0 && nowNanos - node.probeSentNanos >= PROBE_TIMEOUT_NANOS + toleranceNanos) {
+            if (node.probeSentNanos >= 0
+                    && nowNanos - node.probeSentNanos
+                            >= (isFlagged.test(nodeIndex)
+                                    ? FLAGGED_PROBE_TIMEOUT_NANOS
+                                    : PROBE_TIMEOUT_NANOS + toleranceNanos)) {
                 silentIndexes.add(nodeIndex);
             } else if (node.workNanos > 0 && node.scanEndNanos < 0) {
                 double expectedNanos = peerEndNanos * Math.max(1, node.workNanos / peerWorkNanos);
@@ -124,7 +137,9 @@ final class LatenessDetector {
         List<Integer> lateIndexes = silentIndexes.isEmpty() ? slowIndexes : silentIndexes;
         boolean isConfirmed =
                 hasPeers || nodes.size() - 1 - silentIndexes.size() > Math.max(MIN_PEER_COUNT, silentIndexes.size());
-        return new LateNodes(lateIndexes.size() <= maxLateCount ? lateIndexes : List.of(), isConfirmed);
+        boolean isFew = lateIndexes.size() <= maxLateCount
+                || (!silentIndexes.isEmpty() && 2 * silentIndexes.size() < nodes.size());
+        return new LateNodes(isFew ? lateIndexes : List.of(), isConfirmed);
     }
 
     private static double getMedian(List<Node> sample, ToDoubleFunction<Node> property) {

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.attempt;
 
+import io.nyala.plan.Tune;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,11 @@ final class ScanTracker {
     /** How many times longer than estimated a healthy node may take, when no peer of the attempt shows it. */
     private static final double UNCOMPARED_FACTOR = 4;
 
-    private static final double PEER_FACTOR = 1.5;
+    private static final double PEER_FACTOR = 3;
+    /** The last few nodes are cheap to repeat, and alone hold up the attempt. */
+    private static final double TAIL_PEER_FACTOR = 1.5;
+
+    private static final int TAIL_DIVISOR = 16;
     private static final double MARGIN_NANOS = 5_000_000;
     /** With more scanning nodes than this, half of them must have delivered before any is late. */
     private static final int MAX_UNCOMPARED_NODE_COUNT = 3;
@@ -79,12 +84,14 @@ final class ScanTracker {
         }
         double peerNanos = hasPeers ? getMedian(deliveredNanos) : 0;
         double peerWorkNanos = hasPeers ? getMedian(deliveredWorkNanos) : 0;
+        boolean isTail = pendingScans.size() <= Math.max(1, deliveredCount / Tune.get("td", TAIL_DIVISOR));
+        double peerFactor = isTail ? Tune.get("tf", TAIL_PEER_FACTOR) : Tune.get("pf", PEER_FACTOR);
         List<Integer> nodeIndexes = new ArrayList<>();
         for (Scan scan : pendingScans.values()) {
             double costNanos = scan.workNanos + OVERHEAD_NANOS;
             double timeoutNanos = hasPeers
-                    ? PEER_FACTOR * peerNanos * Math.max(1, costNanos / (peerWorkNanos + OVERHEAD_NANOS))
-                    : UNCOMPARED_FACTOR * costNanos;
+                    ? peerFactor * peerNanos * Math.max(1, costNanos / (peerWorkNanos + OVERHEAD_NANOS))
+                    : Tune.get("uf", UNCOMPARED_FACTOR) * costNanos;
             if (scan.groupCount < MAX_GROUP_COUNT
                     && (double) (nowNanos - scan.lastStartNanos)
                             > (timeoutNanos + MARGIN_NANOS) * (1 + scan.groupCount)) {

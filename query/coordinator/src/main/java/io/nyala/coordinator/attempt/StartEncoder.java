@@ -88,7 +88,7 @@ final class StartEncoder {
                 .forEach((scanId, files) -> splits.put(
                         scanId,
                         files.stream()
-                                .map(file -> new ScanSplit(file, getMapping(scanId, file), List.of()))
+                                .map(file -> new ScanSplit(file, getMapping(scanId, file), local.getSourceNames(file)))
                                 .toList()));
         schedule.replicatedFiles()
                 .forEach((scanId, files) -> splits.put(
@@ -144,7 +144,13 @@ final class StartEncoder {
             sharedPart = createSharedPart().toByteArray();
         }
         nodePart.addAllAssignedFragmentIds(participant.getFragmentIds());
-        participant.getFilesByScanId().forEach((scanId, files) -> nodePart.addScans(createScanSpec(scanId, files)));
+        participant.getFilesByScanId().forEach((scanId, files) -> {
+            ScanSpec.Builder scan = createScanSpec(scanId, files);
+            if (participant.readsRemoteFiles()) {
+                files.forEach(file -> scan.addReplicasBuilder().addAllWorkerNames(participant.getSourceNames(file)));
+            }
+            nodePart.addScans(scan);
+        });
         return Unpooled.wrappedBuffer(sharedPart, nodePart.build().toByteArray());
     }
 

@@ -35,6 +35,10 @@ public final class Exclusions {
         failedReplicas.add(new Replica(workerName, fileId));
     }
 
+    boolean isEmpty() {
+        return failedNodes.isEmpty() && avoidedNames.isEmpty() && failedReplicas.isEmpty();
+    }
+
     boolean isExcluded(WorkerInfo worker) {
         return !failedNodes.isEmpty() && failedNodes.contains(new NodeIdentity(worker.name(), worker.incarnation()));
     }

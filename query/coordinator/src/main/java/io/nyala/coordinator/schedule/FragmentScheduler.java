@@ -12,6 +12,7 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.ScanCost;
 import io.nyala.plan.ShuffleSizing;
+import io.nyala.plan.Tune;
 import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,11 +22,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 
 /** Places the fragments of one attempt on workers. It does no I/O. */
 public final class FragmentScheduler {
+    private static final int LARGE_CLUSTER_WORKER_COUNT = 16;
+    private static final int MAX_HOT_SCAN_FILE_COUNT = 40;
+    private static final double RECEIVED_BYTE_NANOS = 4;
+
     private final List<Fragment> fragments;
     private final IntFunction<List<DataFile>> scanFiles;
     private final SchedulingInput input;
@@ -81,7 +87,6 @@ public final class FragmentScheduler {
         Map<Integer, Integer> consumerIds = new HashMap<>();
         Map<Integer, Long> bytesByHashGroup = new HashMap<>();
         for (Fragment fragment : fragments) {
-            nodesByFragmentId.add(assignFiles(fragment));
             PlanTraversal.findNodes(fragment.root(), RemoteSource.class)
                     .forEach(source -> consumerIds.put(source.fragmentId(), fragment.id()));
             if (fragment.placement() == Fragment.Placement.HASH) {
@@ -89,8 +94,13 @@ public final class FragmentScheduler {
             }
         }
         Map<Integer, List<Participant>> nodesByHashGroup = new HashMap<>();
-        bytesByHashGroup.forEach(
-                (hashGroup, byteCount) -> nodesByHashGroup.put(hashGroup, chooseShuffleNodes(byteCount)));
+        if (isLargeCluster() && Tune.get("rf", 1) > 0) {
+            bytesByHashGroup.forEach((hashGroup, byteCount) ->
+                    reserveReceivers(byteCount).ifPresent(receivers -> nodesByHashGroup.put(hashGroup, receivers)));
+        }
+        fragments.forEach(fragment -> nodesByFragmentId.add(assignFiles(fragment)));
+        bytesByHashGroup.forEach((hashGroup, byteCount) ->
+                nodesByHashGroup.computeIfAbsent(hashGroup, _ -> chooseShuffleNodes(byteCount)));
         for (Fragment fragment : fragments) {
             if (fragment.placement() == Fragment.Placement.HASH) {
                 nodesByFragmentId.set(
@@ -140,11 +150,16 @@ public final class FragmentScheduler {
                                 .toList());
                 continue;
             }
+            // A later attempt reads only replicas, so that a failed or slow transfer does not recur.
+            boolean mayCopy = files.size() <= MAX_HOT_SCAN_FILE_COUNT
+                    && isLargeCluster()
+                    && input.exclusions().isEmpty()
+                    && Tune.get("hot", 1) > 0;
             for (DataFile file : files) {
                 double workNanos = ScanCost.estimateNanos(
                                 1, file.rowCount(), scan.columns().size())
                         / input.processorCount();
-                Participant node = chooser.chooseReplica(scan.tableName(), file, workNanos);
+                Participant node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy);
                 node.filesByScanId
                         .computeIfAbsent(scan.scanId(), _ -> new ArrayList<>())
                         .add(file);
@@ -152,6 +167,35 @@ public final class FragmentScheduler {
             }
         }
         return nodes.isEmpty() ? List.of(chooser.getParticipants().getFirst()) : List.copyOf(nodes.keySet());
+    }
+
+    private boolean isLargeCluster() {
+        return input.view().getAvailableWorkers().size() >= LARGE_CLUSTER_WORKER_COUNT;
+    }
+
+    /**
+     * Chooses the receivers of a shuffle before the files are assigned, so that they get fewer. Every receiver waits for
+     * every sender, so a receiver's own scan would hold up all of them. Returns nothing for a shuffle to one node.
+     */
+    private Optional<List<Participant>> reserveReceivers(long byteCount) {
+        int fileCount = 0;
+        for (Fragment fragment : fragments) {
+            for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
+                fileCount +=
+                        scan.isReplicated() ? 0 : scanFiles.apply(scan.scanId()).size();
+            }
+        }
+        int senderCount = Math.min(fileCount, input.view().getAvailableWorkers().size());
+        int nodeCount = ShuffleSizing.getReceiverCount(byteCount, senderCount);
+        if (nodeCount == 1) {
+            return Optional.empty();
+        }
+        List<Participant> receivers = chooser.chooseWorkers((int) (nodeCount * Tune.get("rw", 1)));
+        for (Participant receiver : receivers) {
+            receiver.receivingNanos +=
+                    RECEIVED_BYTE_NANOS * (double) byteCount / receivers.size() / input.processorCount();
+        }
+        return Optional.of(receivers);
     }
 
     private List<Participant> chooseShuffleNodes(long byteCount) {

@@ -12,6 +12,10 @@ public final class Participant {
     final WorkerInfo worker;
     final List<Integer> fragmentIds = new ArrayList<>(2);
     final Map<Integer, List<DataFile>> filesByScanId = new HashMap<>(4);
+    /** For the files that this worker scans without holding a replica, the workers that supply them. */
+    final Map<Long, List<String>> sourceNamesByFileId = new HashMap<>(0);
+    /** The estimated time that it spends on the rows of shuffles, and so lacks for scans. */
+    double receivingNanos;
     /** The estimated scan time, at the speed of an idle worker. */
     double workNanos;
     /** The part of workNanos in fragments that backup scans may replace. */
@@ -38,6 +42,15 @@ public final class Participant {
     /** Returns the files that this worker reads for each scan that is not replicated. */
     public Map<Integer, List<DataFile>> getFilesByScanId() {
         return filesByScanId;
+    }
+
+    public boolean readsRemoteFiles() {
+        return !sourceNamesByFileId.isEmpty();
+    }
+
+    /** Returns the workers that may supply file, or none if this worker holds it. */
+    public List<String> getSourceNames(DataFile file) {
+        return sourceNamesByFileId.getOrDefault(file.fileId(), List.of());
     }
 
     public double getReplaceableWorkNanos() {

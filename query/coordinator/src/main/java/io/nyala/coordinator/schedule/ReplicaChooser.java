@@ -5,11 +5,14 @@ import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.DataFile;
+import io.nyala.plan.Tune;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns each file to the replica that would finish it first. Adding a worker has a fixed cost, so a small query stays
@@ -20,14 +23,24 @@ final class ReplicaChooser {
     private static final double HALF_SPEED_LOAD = 25;
 
     private static final double MAX_LOAD_PENALTY = 500;
-    private static final double SLOW_PENALTY = 1e3;
-    private static final double AVOIDED_PENALTY = 1e6;
+    private static final double SLOW_PENALTY = 1e4;
+    private static final double AVOIDED_PENALTY = 1e7;
     private static final double SUSPECT_PENALTY = 1e18;
     /** The worker may lack the file, so it is asked only if no other replica can be reached. */
     private static final double UNCONFIRMED_PENALTY = 1e12;
 
     private static final double UNUSED_WORKER_PENALTY = 20;
     private static final double JITTER = 0.2;
+    /** The share of one worker's time that each replica or cached copy of a file should have to give to it. */
+    private static final double SHARE_PER_COPY = 0.015;
+
+    private static final int MAX_COPY_COUNT = 12;
+    private static final int HOT_REPLICA_LOAD = 30;
+    private static final double CACHING_PENALTY = 1.3;
+    /** Sending a file with less work costs its replica more than many scans do. */
+    private static final double MIN_CACHED_WORK_NANOS = 1e6;
+
+    private static final long MAX_CACHED_FILE_BYTES = 32 << 20;
 
     private final SchedulingInput input;
     private final Map<String, Participant> candidatesByName = new HashMap<>();
@@ -44,11 +57,12 @@ final class ReplicaChooser {
         return participants;
     }
 
-    Participant chooseReplica(String tableName, DataFile file, double workNanos) {
+    /** @param mayCopy whether a hot file may be scanned from the cache of a worker that has no replica */
+    Participant chooseReplica(String tableName, DataFile file, double workNanos, boolean mayCopy) {
         Participant best = null;
         double bestCost = Double.POSITIVE_INFINITY;
         for (Participant candidate : getReplicaCandidates(file)) {
-            double cost = (candidate.workNanos + workNanos + candidate.openingNanos) * candidate.slowdown;
+            double cost = estimateFinish(candidate, workNanos);
             cost *= cost < bestCost ? getReplicaPenalty(candidate, file) : 1;
             if (cost < bestCost) {
                 best = candidate;
@@ -57,6 +71,11 @@ final class ReplicaChooser {
         }
         if (best == null) {
             throw createUnavailableError(tableName, file);
+        }
+        Participant cachingWorker = mayCopy ? findCachingWorker(file, workNanos, best, bestCost) : null;
+        if (cachingWorker != null) {
+            cachingWorker.sourceNamesByFileId.put(file.fileId(), rankReplicas(tableName, file));
+            best = cachingWorker;
         }
         useWorker(best);
         best.workNanos += workNanos;
@@ -82,7 +101,7 @@ final class ReplicaChooser {
         List<Participant> chosen = input.view().getAvailableWorkers().stream()
                 .filter(worker -> !input.exclusions().isExcluded(worker))
                 .map(this::getCandidate)
-                .filter(candidate -> candidate.slowdown < SLOW_PENALTY)
+                .filter(candidate -> getPenalty(candidate.worker) == 1)
                 .map(candidate -> Map.entry(candidate, drawRank(candidate)))
                 .sorted(Map.Entry.comparingByValue())
                 .limit(nodeCount)
@@ -92,11 +111,50 @@ final class ReplicaChooser {
         return chosen.isEmpty() ? List.of(participants.getFirst()) : chosen;
     }
 
+    private static double estimateFinish(Participant candidate, double workNanos) {
+        return (candidate.workNanos + candidate.receivingNanos + workNanos + candidate.openingNanos)
+                * candidate.slowdown;
+    }
+
+    /**
+     * Counts a scan of file. If the file is hot, returns a worker without a replica that would finish it sooner than
+     * replica. The candidates follow from the file id, so all coordinators use the same few copies.
+     */
+    private @Nullable Participant findCachingWorker(
+            DataFile file, double workNanos, Participant replica, double replicaCost) {
+        if (workNanos < MIN_CACHED_WORK_NANOS || file.sizeBytes() > MAX_CACHED_FILE_BYTES) {
+            return null;
+        }
+        List<WorkerInfo> workers = input.view().getWorkers();
+        // Sessions are spread over all workers, so this coordinator sees its share of the scans.
+        double busyShare = input.history().popularity().recordScan(file.fileId()) * workers.size() * workNanos;
+        List<String> replicaNames = input.replicaSets().apply(file.replicaSetId());
+        int copyCount =
+                (int) Math.min(MAX_COPY_COUNT, busyShare / Tune.get("hs", SHARE_PER_COPY) - replicaNames.size());
+        if (replica.worker.load() < Tune.get("hl", HOT_REPLICA_LOAD)) {
+            return null;
+        }
+        SplittableRandom random = new SplittableRandom(file.fileId());
+        Participant best = null;
+        double bestCost = replicaCost;
+        for (int index = 0; index < copyCount; index++) {
+            WorkerInfo worker = workers.get(random.nextInt(workers.size()));
+            if (worker.isAvailable() && !replicaNames.contains(worker.name())) {
+                Participant candidate = getCandidate(worker);
+                double cost = estimateFinish(candidate, workNanos) * CACHING_PENALTY;
+                if (cost < bestCost) {
+                    best = candidate;
+                    bestCost = cost;
+                }
+            }
+        }
+        return best;
+    }
+
     /** A weighted draw. Taking the least loaded workers would send every coordinator's shuffles to the same ones. */
     private double drawRank(Participant candidate) {
-        return candidate.slowdown
-                * candidate.slowdown
-                * (candidate.isUsed ? 1 : UNUSED_WORKER_PENALTY)
+        return Math.pow(candidate.slowdown, Tune.get("rp", 3))
+                * (candidate.isUsed && candidate.receivingNanos == 0 ? 1 : UNUSED_WORKER_PENALTY)
                 * input.random().nextExponential();
     }
 
@@ -119,10 +177,12 @@ final class ReplicaChooser {
         return candidatesByName.computeIfAbsent(worker.name(), name -> {
             Participant candidate = new Participant(worker);
             candidate.openingNanos =
-                    input.nodeOpeningNanos() + input.latencies().getLatencyNanos(name);
+                    input.nodeOpeningNanos() + input.history().latencies().getLatencyNanos(name);
             // Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike.
             candidate.slowdown = Math.min(1 + worker.load() / HALF_SPEED_LOAD, MAX_LOAD_PENALTY)
                     * (1 + JITTER * input.random().nextDouble())
+                    * Math.pow(input.view().getSlowness(name), Tune.get("sl", 1))
+                    * input.history().returningWorkers().getPenalty(name)
                     * getPenalty(worker);
             return candidate;
         });

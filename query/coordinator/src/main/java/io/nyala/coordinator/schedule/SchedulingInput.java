@@ -22,7 +22,7 @@ public record SchedulingInput(
         IntFunction<List<String>> replicaSets,
         BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
         Exclusions exclusions,
-        PeerLatencies latencies,
+        SchedulingHistory history,
         int processorCount,
         long nodeOpeningNanos,
         boolean allowsBackups,

@@ -48,6 +48,10 @@ final class ClusterTables {
                 .addColumns("address text", worker -> worker.address().toString())
                 .addColumns("rack text", WorkerInfo::rack)
                 .addColumns("load int4", WorkerInfo::load)
+                .addLookups(
+                        "slowness float8",
+                        (catalog, worker) ->
+                                catalog.getEnvironment().membership().getView().getSlowness(worker.name()))
                 .addColumns("is_slow bool", WorkerInfo::slow)
                 .addColumns("is_stopping bool", WorkerInfo::draining)
                 .addLookups(

@@ -15,8 +15,10 @@ class LatenessDetectorTest {
         LatenessDetector detector = createDetector(10, 1);
         IntStream.range(1, 9).forEach(nodeIndex -> detector.recordFinish(nodeIndex, 50 * MILLIS));
 
-        assertThat(detector.findLateNodes(340 * MILLIS).nodeIndexes()).isEmpty();
-        assertThat(detector.findLateNodes(360 * MILLIS)).isEqualTo(new LatenessDetector.LateNodes(List.of(9), true));
+        assertThat(detector.findLateNodes(340 * MILLIS, _ -> false).nodeIndexes())
+                .isEmpty();
+        assertThat(detector.findLateNodes(360 * MILLIS, _ -> false))
+                .isEqualTo(new LatenessDetector.LateNodes(List.of(9), true));
     }
 
     @Test
@@ -24,7 +26,8 @@ class LatenessDetectorTest {
         LatenessDetector detector = createDetector(10, 20);
         IntStream.range(1, 9).forEach(nodeIndex -> detector.recordFinish(nodeIndex, 50 * MILLIS));
 
-        assertThat(detector.findLateNodes(2000 * MILLIS).nodeIndexes()).isEmpty();
+        assertThat(detector.findLateNodes(2000 * MILLIS, _ -> false).nodeIndexes())
+                .isEmpty();
     }
 
     @Test
@@ -32,7 +35,8 @@ class LatenessDetectorTest {
         LatenessDetector detector = createDetector(2, 1);
 
         assertThat(detector.takeDueProbes(120 * MILLIS)).containsExactly(1);
-        assertThat(detector.findLateNodes(320 * MILLIS)).isEqualTo(new LatenessDetector.LateNodes(List.of(1), false));
+        assertThat(detector.findLateNodes(320 * MILLIS, _ -> false))
+                .isEqualTo(new LatenessDetector.LateNodes(List.of(1), false));
     }
 
     @Test
@@ -41,7 +45,8 @@ class LatenessDetectorTest {
         detector.takeDueProbes(120 * MILLIS);
         detector.recordProgress(1, 125 * MILLIS, false, 0);
 
-        assertThat(detector.findLateNodes(5000 * MILLIS).nodeIndexes()).isEmpty();
+        assertThat(detector.findLateNodes(5000 * MILLIS, _ -> false).nodeIndexes())
+                .isEmpty();
     }
 
     @Test
@@ -49,7 +54,8 @@ class LatenessDetectorTest {
         LatenessDetector detector = createDetector(50, 1);
 
         assertThat(detector.takeDueProbes(120 * MILLIS)).hasSize(49);
-        assertThat(detector.findLateNodes(1000 * MILLIS).nodeIndexes()).isEmpty();
+        assertThat(detector.findLateNodes(1000 * MILLIS, _ -> false).nodeIndexes())
+                .isEmpty();
     }
 
     private static LatenessDetector createDetector(int nodeCount, double lastNodeWork) {

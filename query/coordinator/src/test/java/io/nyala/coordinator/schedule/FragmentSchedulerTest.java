@@ -32,6 +32,7 @@ class FragmentSchedulerTest {
                     WorkerInfo.createAlive("worker-" + index, 1, new NodeAddress("localhost", 1 + index), "rack"))
             .collect(Collectors.toCollection(ArrayList::new));
     private final Exclusions exclusions = new Exclusions();
+    private final SchedulingHistory history = new SchedulingHistory(() -> 0);
     private final Set<String> restoringNames = new HashSet<>();
 
     @Test
@@ -149,7 +150,7 @@ class FragmentSchedulerTest {
                         .toList(),
                 (worker, _) -> !restoringNames.contains(worker.name()),
                 exclusions,
-                new PeerLatencies(() -> 0),
+                history,
                 1,
                 4_000_000,
                 true,
