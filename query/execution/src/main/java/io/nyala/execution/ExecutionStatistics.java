@@ -29,8 +29,8 @@ public record ExecutionStatistics(
     /**
      * Times count from ExecutionEngine.startQuery, and are 0 until the event has happened.
      *
-     * @param instanceCount the greatest number of tasks in one pipeline
-     * @param startNanos when the fragment had been compiled and the tasks of its first pipelines were runnable
+     * @param instanceCount the greatest number of tasks of one pipeline that have read a row
+     * @param startNanos when the last of several such tasks read its first row, or else when the fragment had been compiled
      * @param operators one entry per plan node, in pre-order: a node, then each of getInputs()
      */
     public record FragmentStatistics(

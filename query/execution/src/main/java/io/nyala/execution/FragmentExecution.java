@@ -91,7 +91,11 @@ final class FragmentExecution {
                     totals.getOutputRowCount(), totals.getOutputBytes(), totals.getCpuNanos(), totals.getCounters()));
         }
         return new ExecutionStatistics.FragmentStatistics(
-                fragmentId, instanceCounts.getGreatestCount(), startNanos, endNanos, operators);
+                fragmentId,
+                instanceCounts.getGreatestCount(),
+                instanceCounts.getLastStartNanos().orElse(queryStartNanos + startNanos) - queryStartNanos,
+                endNanos,
+                operators);
     }
 
     private NodeStatistics getNodeStatistics(PlanNode node) {

@@ -11,6 +11,7 @@ import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.execution.exchange.LocalExchange;
+import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
@@ -64,7 +65,29 @@ class ExecutionEngineTest {
         assertThat(sink.getRows(0, List.of(DataType.BIGINT))).containsExactly(createRow(7L));
         assertThat(sender.isSatisfied()).isTrue();
         assertThat(handle.getStatistics().fragments().getFirst().instanceCount())
-                .isEqualTo(8);
+                .isEqualTo(1);
+    }
+
+    @Test
+    void instancesBeyondTheThreadCountEachReadRows() {
+        LocalExchange exchange = new LocalExchange();
+        SinkFactory sender = exchange.createSinkFactory();
+        Sink senderSink = sender.createSink();
+        for (long value = 0; value < 200; value++) {
+            senderSink.pushBatch(Batch.fromRows(List.of(DataType.BIGINT), List.of(createRow(value))));
+        }
+        sender.finishInput();
+        PlanNode plan = new PlanNode.RemoteSource(1, List.of(engine.createColumn(DataType.BIGINT)));
+        CollectingSink sink = new CollectingSink(1);
+        int instanceCount = engine.getEngine().getThreadCount() + 20;
+        QueryHandle handle = engine.getEngine()
+                .startQuery(
+                        List.of(TestEngine.assignPlan(plan, Map.of(1, exchange), sink, instanceCount)),
+                        TestEngine.CONTEXT);
+        handle.getCompletionFuture().join();
+        assertThat(sink.getRows(0, List.of(DataType.BIGINT))).hasSize(200);
+        assertThat(handle.getStatistics().fragments().getFirst().instanceCount())
+                .isBetween(21, instanceCount);
     }
 
     @Test

@@ -1,29 +1,39 @@
 package io.nyala.execution.pipeline;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.OptionalLong;
 
-/** Chooses the instance count of each pipeline of a fragment, and records the greatest. Thread-safe. */
+/** Chooses the instance count of each pipeline of a fragment, and counts the instances that read a row. Thread-safe. */
 public final class InstanceCounts {
     private final int requestedCount;
-    private final AtomicInteger greatestCount = new AtomicInteger();
+    private int greatestCount;
+    private long lastStartNanos;
 
     /** @param requestedCount 0 to follow the thread count and the input size */
     public InstanceCounts(int requestedCount) {
         this.requestedCount = requestedCount;
     }
 
-    public int getGreatestCount() {
-        return greatestCount.get();
+    /** Returns the greatest number of instances of one pipeline that have read a row. */
+    public synchronized int getGreatestCount() {
+        return greatestCount;
+    }
+
+    /** Returns the System.nanoTime at which the last of those instances read its first row, if there are several. */
+    public synchronized OptionalLong getLastStartNanos() {
+        return greatestCount > 1 ? OptionalLong.of(lastStartNanos) : OptionalLong.empty();
     }
 
     int chooseCount(SourceFactory source, int threadCount) {
-        int count = 1;
-        if (!source.isOrdered()) {
-            count = requestedCount > 0 ? requestedCount : Math.clamp(source.getUsefulInstanceCount(), 1, threadCount);
+        if (source.isOrdered()) {
+            return 1;
         }
-        if (count > greatestCount.get()) {
-            greatestCount.accumulateAndGet(count, Math::max);
+        return requestedCount > 0 ? requestedCount : Math.clamp(source.getUsefulInstanceCount(), 1, threadCount);
+    }
+
+    synchronized void recordActiveCount(int count) {
+        if (count > greatestCount) {
+            greatestCount = count;
+            lastStartNanos = System.nanoTime();
         }
-        return count;
     }
 }

@@ -31,6 +31,7 @@ public final class Pipeline {
     private final InstanceCounts instanceCounts;
     private int startedInstanceCount;
     private int runningInstanceCount;
+    private int activeInstanceCount;
 
     record Stage(Supplier<Operator> factory, NodeStatistics statistics) {}
 
@@ -96,8 +97,20 @@ public final class Pipeline {
             runningInstanceCount += startedInstanceCount - firstIndex;
         }
         for (int index = firstIndex; index < targetCount; index++) {
-            group.submitTask(new PipelineTask(this, sink, sinkStatistics), index >= group.getThreadCount());
+            group.submitTask(new PipelineTask(this, sink, sinkStatistics));
         }
+    }
+
+    /** Counts an instance that has read its first row. Returns whether it should yield to instances without a thread. */
+    boolean recordFirstRow() {
+        int activeCount;
+        boolean hasWaitingInstances;
+        synchronized (this) {
+            activeCount = ++activeInstanceCount;
+            hasWaitingInstances = startedInstanceCount > Math.max(activeCount, group.getThreadCount());
+        }
+        instanceCounts.recordActiveCount(activeCount);
+        return hasWaitingInstances;
     }
 
     void finishInstance() {

@@ -31,6 +31,8 @@ final class PipelineTask extends Task {
     private int firstLiveStage;
 
     private long stepStartNanos;
+    private boolean hasReadRow;
+    private boolean shouldYield;
 
     PipelineTask(Pipeline pipeline, SinkFactory sinkFactory, NodeStatistics sinkStatistics) {
         super(pipeline.group);
@@ -52,7 +54,8 @@ final class PipelineTask extends Task {
             if (future != Pipeline.READY && (!future.isDone() || future.isCompletedExceptionally())) {
                 return future;
             }
-            if (stepStartNanos - deadlineNanos > 0 || group.isStopped()) {
+            if (stepStartNanos - deadlineNanos > 0 || group.isStopped() || shouldYield) {
+                shouldYield = false;
                 if (firstLiveStage == 0) {
                     pipeline.addInstances(sinkFactory, sinkStatistics);
                 }
@@ -98,6 +101,10 @@ final class PipelineTask extends Task {
         Batch batch = splitters[0] == null ? splitBatch(source.pollBatch()) : takeSlice();
         chargeStep(pipeline.sourceStatistics);
         if (batch != null) {
+            if (!hasReadRow && batch.rowCount() > 0) {
+                hasReadRow = true;
+                shouldYield = pipeline.recordFirstRow();
+            }
             return pushDownstream(batch, pipeline.sourceStatistics);
         }
         if (source.isFinished()) {

@@ -25,7 +25,7 @@ final class SourceTask extends Task {
             source.close();
             return Pipeline.READY;
         }
-        context.group().submitTask(task, false);
+        context.group().submitTask(task);
         return task.completionFuture;
     }
 

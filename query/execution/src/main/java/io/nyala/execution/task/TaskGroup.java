@@ -79,14 +79,10 @@ public final class TaskGroup {
         return resource;
     }
 
-    /**
-     * Makes task runnable, unless the group has stopped.
-     *
-     * @param isSurplus whether to run it only when the query has no other runnable task
-     */
-    public void submitTask(Task task, boolean isSurplus) {
+    /** Makes task runnable, unless the group has stopped. */
+    public void submitTask(Task task) {
         if (tryAcquireReference()) {
-            queue.submitTask(task, isSurplus);
+            queue.submitTask(task);
         }
     }
 
@@ -101,7 +97,7 @@ public final class TaskGroup {
         };
         task.setAwaitedFuture(future);
         if (tryAcquireReference() && (future.isDone() || !tryBlockTask(task, future))) {
-            queue.submitTask(task, false);
+            queue.submitTask(task);
         }
     }
 
@@ -142,7 +138,7 @@ public final class TaskGroup {
                     return null;
                 }
             };
-            submitTask(task, false);
+            submitTask(task);
         }
         return future;
     }
@@ -159,7 +155,7 @@ public final class TaskGroup {
             blockedTasks.clear();
         }
         for (Task task : tasksToWake) {
-            queue.submitTask(task, false);
+            queue.submitTask(task);
         }
         releaseReference();
     }
@@ -229,6 +225,6 @@ public final class TaskGroup {
                 return;
             }
         }
-        queue.submitTask(task, false);
+        queue.submitTask(task);
     }
 }

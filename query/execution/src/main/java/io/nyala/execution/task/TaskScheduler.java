@@ -33,9 +33,6 @@ public final class TaskScheduler implements AutoCloseable {
     public final class QueryQueue {
         private final Deque<Task> tasks = new ArrayDeque<>();
 
-        /** Instances beyond the thread count. They run last, and usually find the input exhausted. */
-        private final Deque<Task> surplusTasks = new ArrayDeque<>();
-
         private final int roleId;
         private final boolean isBackground;
         private long enqueueNanos;
@@ -60,11 +57,11 @@ public final class TaskScheduler implements AutoCloseable {
             return threadCount;
         }
 
-        void submitTask(Task task, boolean isSurplus) {
+        void submitTask(Task task) {
             PoolThread idleThread = null;
             lock.lock();
             try {
-                addTask(this, task, isSurplus);
+                addTask(this, task);
                 // A pool thread's task usually ends right after it submits a successor, so that thread takes it.
                 if (!(Thread.currentThread() instanceof PoolThread) || runnableTaskCount > 1) {
                     idleThread = claimIdleThread();
@@ -76,7 +73,7 @@ public final class TaskScheduler implements AutoCloseable {
         }
 
         private boolean isEmpty() {
-            return tasks.isEmpty() && surplusTasks.isEmpty();
+            return tasks.isEmpty();
         }
     }
 
@@ -175,7 +172,7 @@ public final class TaskScheduler implements AutoCloseable {
                     previousQueue.enqueueNanos = System.nanoTime();
                 }
                 if (isRunnable) {
-                    addTask(previousQueue, previousTask, false);
+                    addTask(previousQueue, previousTask);
                 }
             }
             QueryQueue queue = runnableQueries.pollQuery();
@@ -195,17 +192,17 @@ public final class TaskScheduler implements AutoCloseable {
         }
     }
 
-    private void addTask(QueryQueue queue, Task task, boolean isSurplus) {
+    private void addTask(QueryQueue queue, Task task) {
         if (queue.isEmpty()) {
             enqueueQuery(queue, System.nanoTime());
         }
-        (isSurplus ? queue.surplusTasks : queue.tasks).add(task);
+        queue.tasks.add(task);
         runnableTaskCount++;
     }
 
     private Task removeTask(QueryQueue queue) {
         long nowNanos = System.nanoTime();
-        Task task = (queue.tasks.isEmpty() ? queue.surplusTasks : queue.tasks).remove();
+        Task task = queue.tasks.remove();
         runnableTaskCount--;
         if (queue.runningTaskCount++ == 0) {
             queue.queuedNanos.addAndGet(nowNanos - queue.enqueueNanos);
