@@ -54,14 +54,15 @@ public final class PermitServer {
     public QueryHandle startAttempt(NodeAssignment assignment, Supplier<QueryHandle> starter) {
         ResourceRequest resources = assignment.resources();
         if (resources.getAdmission() == Admission.NONE) {
-            QueryHandle handle = starter.get();
-            handle.getGrowthFuture().thenRun(() -> admitGrownQuery(resources, handle));
-            return handle;
+            return startWithoutPermit(resources, starter);
         }
         List<Integer> fragmentIds = assignment.fragments().stream()
                 .map(work -> work.fragment().id())
                 .toList();
         long stateBytes = QueryCost.computeNodeBytes(resources, fragmentIds, assignment.nodeCounts()::get);
+        if (!QueryCost.needsPermit(resources, stateBytes, assignment.nodeCount())) {
+            return startWithoutPermit(resources, starter);
+        }
         CompletableFuture<?> endFuture = CompletableFuture.completedFuture(null);
         try {
             if (!acquireWithoutWaiting(resources, stateBytes)) {
@@ -83,6 +84,12 @@ public final class PermitServer {
     /** Returns the number of large queries that hold a permit on this worker. */
     public int getGrantedCount() {
         return queue.getGrantedCount();
+    }
+
+    private QueryHandle startWithoutPermit(ResourceRequest resources, Supplier<QueryHandle> starter) {
+        QueryHandle handle = starter.get();
+        handle.getGrowthFuture().thenRun(() -> admitGrownQuery(resources, handle));
+        return handle;
     }
 
     private void admitGrownQuery(ResourceRequest shortRequest, QueryHandle handle) {

@@ -24,6 +24,7 @@ import java.util.function.IntUnaryOperator;
 public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
     private static final double LARGE_ROW_COUNT = 20e6;
     private static final long LARGE_STATE_BYTES = 16 << 20;
+    private static final int NODE_SHARE_DIVISOR = 4;
     private static final int WRITE_COPY_COUNT = 5;
     private static final double ROW_OVERHEAD_BYTES = 24;
     private static final double VALUE_BYTES = 16;
@@ -67,6 +68,18 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
         return resources.getMemoryLimitBytes() == 0 ? byteCount : Math.min(byteCount, resources.getMemoryLimitBytes());
     }
 
+    /**
+     * Whether a node with stateBytes needs a permit from the start. A large query is short on a node that only scans a
+     * small share, and permits on hundreds of such nodes would make wide queries wait for each other.
+     *
+     * @param nodeCount the nodes of the attempt
+     */
+    public static boolean needsPermit(ResourceRequest resources, long stateBytes, int nodeCount) {
+        return resources.getAdmission() == Admission.EXCLUSIVE
+                || stateBytes >= LARGE_STATE_BYTES / NODE_SHARE_DIVISOR
+                || (double) resources.getRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
+    }
+
     public boolean isLarge() {
         long stateBytes = 0;
         for (long byteCount : fragmentStateBytes) {
@@ -85,6 +98,7 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
         if (admission != Admission.NONE) {
             request.setAdmission(admission)
                     .setPermitId(ThreadLocalRandom.current().nextLong())
+                    .setRowCount((long) rowCount)
                     .setSizeClass((int) Math.log10(Math.clamp(rowCount, 1, 1e18)))
                     .addAllFragmentStateBytes(fragmentStateBytes);
         }

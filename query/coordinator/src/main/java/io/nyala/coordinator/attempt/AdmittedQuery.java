@@ -16,12 +16,12 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Role;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.worker.proto.ResourceRequest.Admission;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Collectors;
 
 /**
  * Takes one query through admission, and runs it. If other queries hold the memory that it needs, it waits for permits
@@ -142,12 +142,18 @@ final class AdmittedQuery {
         });
     }
 
+    /** Returns the estimated state of each worker that needs a permit. */
     private static Map<WorkerInfo, Long> estimateNodeBytes(QueryRequest request, Schedule schedule) {
         IntUnaryOperator nodeCounts =
                 fragmentId -> schedule.nodesByFragmentId().get(fragmentId).size();
-        return schedule.participants().stream()
-                .collect(Collectors.toMap(
-                        Participant::getWorker,
-                        node -> QueryCost.computeNodeBytes(request.resources(), node.getFragmentIds(), nodeCounts)));
+        Map<WorkerInfo, Long> bytesByWorker = new HashMap<>();
+        for (Participant node : schedule.participants()) {
+            long stateBytes = QueryCost.computeNodeBytes(request.resources(), node.getFragmentIds(), nodeCounts);
+            if (QueryCost.needsPermit(
+                    request.resources(), stateBytes, schedule.participants().size())) {
+                bytesByWorker.put(node.getWorker(), stateBytes);
+            }
+        }
+        return bytesByWorker;
     }
 }
