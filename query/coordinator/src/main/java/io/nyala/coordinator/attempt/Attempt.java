@@ -22,8 +22,10 @@ import io.nyala.worker.proto.NodeReport;
 import io.nyala.worker.proto.NodeStatistics;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,14 +178,20 @@ final class Attempt {
         if (lateIndexes.isEmpty()) {
             return;
         }
+        Set<String> idleNames = new HashSet<>();
         Exclusions backupExclusions = exclusions.createCopy();
         for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
             if (scans.isPending(nodeIndex)) {
                 backupExclusions.avoidWorker(getWorker(nodeIndex).name());
+            } else {
+                idleNames.add(getWorker(nodeIndex).name());
             }
         }
         for (int nodeIndex : lateIndexes) {
-            backups.startGroup(nodeIndex, backupExclusions.createCopy());
+            if (!backups.startGroup(nodeIndex, backupExclusions.createCopy(), idleNames)) {
+                scans.deferScan(nodeIndex);
+                continue;
+            }
             runtime.getMembership().checkLatePeer(getWorker(nodeIndex));
         }
     }

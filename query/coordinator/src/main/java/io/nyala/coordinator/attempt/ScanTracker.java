@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Decides when the files of a node are also given to their other replicas. It does no I/O. Its times count from the start
@@ -70,6 +71,11 @@ final class ScanTracker {
         }
     }
 
+    /** Undoes the start of a group that takeLateNodes has recorded. */
+    void deferScan(int nodeIndex) {
+        Objects.requireNonNull(pendingScans.get(nodeIndex)).groupCount--;
+    }
+
     /** Records that a whole group of backup scans has sent its output. */
     void recordReplacement(int nodeIndex) {
         pendingScans.remove(nodeIndex);
@@ -86,6 +92,7 @@ final class ScanTracker {
         double peerWorkNanos = hasPeers ? getMedian(deliveredWorkNanos) : 0;
         boolean isTail = pendingScans.size() <= Math.max(1, deliveredCount / Tune.get("td", TAIL_DIVISOR));
         double peerFactor = isTail ? Tune.get("tf", TAIL_PEER_FACTOR) : Tune.get("pf", PEER_FACTOR);
+        peerFactor = Tune.get("pull", 0) > 0 ? 0 : peerFactor;
         List<Integer> nodeIndexes = new ArrayList<>();
         for (Scan scan : pendingScans.values()) {
             double costNanos = scan.workNanos + OVERHEAD_NANOS;
