@@ -11,7 +11,6 @@ import io.nyala.coordinator.spool.ResultSpool;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.plan.Tune;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Registration;
 import io.nyala.worker.Failures;
@@ -22,10 +21,8 @@ import io.nyala.worker.proto.NodeReport;
 import io.nyala.worker.proto.NodeStatistics;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,8 +97,7 @@ final class Attempt {
         this.encoder = new StartEncoder(attemptId, writeId, environment.queryId(), request, schedule);
         this.backups = new BackupScans(runtime, environment, request, schedule, encoder, attemptId);
         boolean isCheap = schedule.participants().stream().allMatch(node -> node.getWorkNanos() < CHEAP_WORK_NANOS);
-        this.tailFactor =
-                Math.min(runtime.getTailFactor(), isCheap ? Tune.get("ct", MAX_CHEAP_TAIL_FACTOR) : Double.MAX_VALUE);
+        this.tailFactor = Math.min(runtime.getTailFactor(), isCheap ? MAX_CHEAP_TAIL_FACTOR : Double.MAX_VALUE);
         this.nodes = schedule.participants().stream()
                 .map(participant -> new Node(participant.getWorker()))
                 .toList();
@@ -178,20 +174,14 @@ final class Attempt {
         if (lateIndexes.isEmpty()) {
             return;
         }
-        Set<String> idleNames = new HashSet<>();
         Exclusions backupExclusions = exclusions.createCopy();
         for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
             if (scans.isPending(nodeIndex)) {
                 backupExclusions.avoidWorker(getWorker(nodeIndex).name());
-            } else {
-                idleNames.add(getWorker(nodeIndex).name());
             }
         }
         for (int nodeIndex : lateIndexes) {
-            if (!backups.startGroup(nodeIndex, backupExclusions.createCopy(), idleNames)) {
-                scans.deferScan(nodeIndex);
-                continue;
-            }
+            backups.startGroup(nodeIndex, backupExclusions.createCopy());
             runtime.getMembership().checkLatePeer(getWorker(nodeIndex));
         }
     }

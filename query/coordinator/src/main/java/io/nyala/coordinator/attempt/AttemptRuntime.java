@@ -9,7 +9,6 @@ import io.nyala.coordinator.schedule.SchedulingInput;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.plan.Tune;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
@@ -70,7 +69,7 @@ public final class AttemptRuntime {
                 history,
                 processorCount,
                 request.options().nodeOpeningMicros() * 1000L,
-                request.allowsRepeatedWork() && Tune.get("bk", 1) > 0,
+                request.allowsRepeatedWork(),
                 random);
     }
 

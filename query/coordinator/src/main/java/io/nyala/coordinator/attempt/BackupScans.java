@@ -7,7 +7,6 @@ import io.nyala.coordinator.schedule.FragmentScheduler;
 import io.nyala.coordinator.schedule.Participant;
 import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.health.WorkerInfo;
-import io.nyala.plan.Tune;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Payloads;
 import io.nyala.worker.exchange.MessageTypes;
@@ -18,7 +17,6 @@ import io.nyala.worker.proto.NodeStatistics;
 import io.nyala.worker.proto.StartRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +67,7 @@ final class BackupScans {
     }
 
     /** Starts a group for nodeIndex, unless the budget is spent or a file has no replica outside exclusions. */
-    boolean startGroup(int nodeIndex, Exclusions exclusions, Set<String> idleNames) {
+    void startGroup(int nodeIndex, Exclusions exclusions) {
         Participant lateNode = schedule.participants().get(nodeIndex);
         for (Backup backup : backups) {
             if (!backup.isEnded || backup.profile == null) {
@@ -81,14 +79,8 @@ final class BackupScans {
                 schedule,
                 lateNode,
                 runtime.createSchedulingInput(request, exclusions, environment.random()));
-        if (Tune.get("pull", 0) > 0
-                && members.stream()
-                        .anyMatch(
-                                member -> !idleNames.contains(member.getWorker().name()))) {
-            return false;
-        }
         if (members.isEmpty() || !runtime.getBackupBudget().acquireTokens(getCostNanos(lateNode))) {
-            return true;
+            return;
         }
         BackupSpec.Builder spec = BackupSpec.newBuilder().setGroupId(++groupCount);
         for (int fragmentId : lateNode.getFragmentIds()) {
@@ -108,7 +100,6 @@ final class BackupScans {
                 backup.isEnded = backup.connection == null;
             }
         }
-        return true;
     }
 
     /** Returns whether the report is the last of a group in which every member succeeded. */

@@ -1,13 +1,11 @@
 package io.nyala.coordinator.attempt;
 
-import io.nyala.plan.Tune;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Decides when the files of a node are also given to their other replicas. It does no I/O. Its times count from the start
@@ -71,11 +69,6 @@ final class ScanTracker {
         }
     }
 
-    /** Undoes the start of a group that takeLateNodes has recorded. */
-    void deferScan(int nodeIndex) {
-        Objects.requireNonNull(pendingScans.get(nodeIndex)).groupCount--;
-    }
-
     /** Records that a whole group of backup scans has sent its output. */
     void recordReplacement(int nodeIndex) {
         pendingScans.remove(nodeIndex);
@@ -90,15 +83,14 @@ final class ScanTracker {
         }
         double peerNanos = hasPeers ? getMedian(deliveredNanos) : 0;
         double peerWorkNanos = hasPeers ? getMedian(deliveredWorkNanos) : 0;
-        boolean isTail = pendingScans.size() <= Math.max(1, deliveredCount / Tune.get("td", TAIL_DIVISOR));
-        double peerFactor = isTail ? Tune.get("tf", TAIL_PEER_FACTOR) : Tune.get("pf", PEER_FACTOR);
-        peerFactor = Tune.get("pull", 0) > 0 ? 0 : peerFactor;
+        boolean isTail = pendingScans.size() <= Math.max(1, deliveredCount / TAIL_DIVISOR);
+        double peerFactor = isTail ? TAIL_PEER_FACTOR : PEER_FACTOR;
         List<Integer> nodeIndexes = new ArrayList<>();
         for (Scan scan : pendingScans.values()) {
             double costNanos = scan.workNanos + OVERHEAD_NANOS;
             double timeoutNanos = hasPeers
                     ? peerFactor * peerNanos * Math.max(1, costNanos / (peerWorkNanos + OVERHEAD_NANOS))
-                    : Tune.get("uf", UNCOMPARED_FACTOR) * costNanos;
+                    : UNCOMPARED_FACTOR * costNanos;
             if (scan.groupCount < MAX_GROUP_COUNT
                     && (double) (nowNanos - scan.lastStartNanos)
                             > (timeoutNanos + MARGIN_NANOS) * (1 + scan.groupCount)) {

@@ -12,7 +12,6 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.ScanCost;
 import io.nyala.plan.ShuffleSizing;
-import io.nyala.plan.Tune;
 import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,7 +93,7 @@ public final class FragmentScheduler {
             }
         }
         Map<Integer, List<Participant>> nodesByHashGroup = new HashMap<>();
-        if (isLargeCluster() && Tune.get("rf", 1) > 0) {
+        if (isLargeCluster()) {
             bytesByHashGroup.forEach((hashGroup, byteCount) ->
                     reserveReceivers(byteCount).ifPresent(receivers -> nodesByHashGroup.put(hashGroup, receivers)));
         }
@@ -153,8 +152,7 @@ public final class FragmentScheduler {
             // A later attempt reads only replicas, so that a failed or slow transfer does not recur.
             boolean mayCopy = files.size() <= MAX_HOT_SCAN_FILE_COUNT
                     && isLargeCluster()
-                    && input.exclusions().isEmpty()
-                    && Tune.get("hot", 1) > 0;
+                    && input.exclusions().isEmpty();
             for (DataFile file : files) {
                 double workNanos = ScanCost.estimateNanos(
                                 1, file.rowCount(), scan.columns().size())
@@ -190,7 +188,7 @@ public final class FragmentScheduler {
         if (nodeCount == 1) {
             return Optional.empty();
         }
-        List<Participant> receivers = chooser.chooseWorkers((int) (nodeCount * Tune.get("rw", 1)));
+        List<Participant> receivers = chooser.chooseWorkers(nodeCount);
         for (Participant receiver : receivers) {
             receiver.receivingNanos +=
                     RECEIVED_BYTE_NANOS * (double) byteCount / receivers.size() / input.processorCount();

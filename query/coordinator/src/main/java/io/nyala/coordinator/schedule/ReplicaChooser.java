@@ -5,7 +5,6 @@ import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.DataFile;
-import io.nyala.plan.Tune;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +29,7 @@ final class ReplicaChooser {
     private static final double UNCONFIRMED_PENALTY = 1e12;
 
     private static final double UNUSED_WORKER_PENALTY = 20;
+    private static final double RECEIVER_SPEED_EXPONENT = 3;
     private static final double JITTER = 0.2;
     /** The share of one worker's time that each replica or cached copy of a file should have to give to it. */
     private static final double SHARE_PER_COPY = 0.015;
@@ -129,9 +129,8 @@ final class ReplicaChooser {
         // Sessions are spread over all workers, so this coordinator sees its share of the scans.
         double busyShare = input.history().popularity().recordScan(file.fileId()) * workers.size() * workNanos;
         List<String> replicaNames = input.replicaSets().apply(file.replicaSetId());
-        int copyCount =
-                (int) Math.min(MAX_COPY_COUNT, busyShare / Tune.get("hs", SHARE_PER_COPY) - replicaNames.size());
-        if (replica.worker.load() < Tune.get("hl", HOT_REPLICA_LOAD)) {
+        int copyCount = (int) Math.min(MAX_COPY_COUNT, busyShare / SHARE_PER_COPY - replicaNames.size());
+        if (replica.worker.load() < HOT_REPLICA_LOAD) {
             return null;
         }
         SplittableRandom random = new SplittableRandom(file.fileId());
@@ -153,7 +152,7 @@ final class ReplicaChooser {
 
     /** A weighted draw. Taking the least loaded workers would send every coordinator's shuffles to the same ones. */
     private double drawRank(Participant candidate) {
-        return Math.pow(candidate.slowdown, Tune.get("rp", 3))
+        return Math.pow(candidate.slowdown, RECEIVER_SPEED_EXPONENT)
                 * (candidate.isUsed && candidate.receivingNanos == 0 ? 1 : UNUSED_WORKER_PENALTY)
                 * input.random().nextExponential();
     }
@@ -181,7 +180,7 @@ final class ReplicaChooser {
             // Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike.
             candidate.slowdown = Math.min(1 + worker.load() / HALF_SPEED_LOAD, MAX_LOAD_PENALTY)
                     * (1 + JITTER * input.random().nextDouble())
-                    * Math.pow(input.view().getSlowness(name), Tune.get("sl", 1))
+                    * input.view().getSlowness(name)
                     * input.history().returningWorkers().getPenalty(name)
                     * getPenalty(worker);
             return candidate;

@@ -15,13 +15,16 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FragmentSchedulerTest {
@@ -32,7 +35,9 @@ class FragmentSchedulerTest {
                     WorkerInfo.createAlive("worker-" + index, 1, new NodeAddress("localhost", 1 + index), "rack"))
             .collect(Collectors.toCollection(ArrayList::new));
     private final Exclusions exclusions = new Exclusions();
-    private final SchedulingHistory history = new SchedulingHistory(() -> 0);
+    private final Map<String, Integer> calibrationMicros = new HashMap<>();
+    private long nowNanos;
+    private final SchedulingHistory history = new SchedulingHistory(() -> nowNanos);
     private final Set<String> restoringNames = new HashSet<>();
 
     @Test
@@ -122,6 +127,63 @@ class FragmentSchedulerTest {
         assertThat(createSchedule(files, 1L << 40).nodesByFragmentId().get(1)).hasSize(WORKER_COUNT);
     }
 
+    @Test
+    void aSlowMachineAndTheReceiversOfAShuffleGetFewerFiles() {
+        workers.forEach(
+                worker -> calibrationMicros.put(worker.name(), worker.name().equals("worker-7") ? 400 : 100));
+        assertThat(countFiles(createSchedule(createFiles(25_000, 100_000, WORKER_COUNT), 0), "worker-7"))
+                .isBetween(15, 35);
+        Schedule schedule = createSchedule(createFiles(750, 100_000, WORKER_COUNT), 600L << 20);
+        List<String> receiverNames = getNames(schedule.nodesByFragmentId().get(1));
+        assertThat(receiverNames).hasSizeGreaterThan(10);
+        // An even share is three files each. Three adjacent receivers hold all replicas of some files.
+        assertThat(receiverNames.stream()
+                        .mapToInt(name -> countFiles(schedule, name))
+                        .sum())
+                .isLessThan(10);
+    }
+
+    @Test
+    void aReturningWorkerGetsItsShareGradually() {
+        List<DataFile> files = createFiles(25_000, 100_000, WORKER_COUNT);
+        history.returningWorkers().recordView(new MembershipView(workers));
+        workers.set(7, WorkerInfo.createAlive("worker-7", 2, workers.get(7).address(), "rack"));
+        history.returningWorkers().recordView(new MembershipView(workers));
+        assertThat(countFiles(createSchedule(files, 0), "worker-7")).isLessThan(3);
+        nowNanos = 15_000_000_000L;
+        assertThat(countFiles(createSchedule(files, 0), "worker-7")).isBetween(20, 50);
+        nowNanos = 20_000_000_000L;
+        assertThat(countFiles(createSchedule(files, 0), "worker-7")).isGreaterThan(75);
+    }
+
+    @Test
+    void onlyAPopularFileOnBusyReplicasIsScannedFromACache() {
+        for (int index = 40; index < 43; index++) {
+            WorkerInfo worker = workers.get(index);
+            workers.set(
+                    index,
+                    new WorkerInfo(worker.name(), 1, worker.address(), "rack", WorkerState.ALIVE, 100, false, false));
+        }
+        List<DataFile> files = List.of(new DataFile(5, 1, 1_000_000, 0, 40, 0, List.of()));
+        List<Participant> scanners = Stream.generate(() ->
+                        createSchedule(files, 0).nodesByFragmentId().get(2).getFirst())
+                .limit(10)
+                .toList();
+        assertThat(scanners.getFirst().readsRemoteFiles()).isFalse();
+        assertThat(scanners.getLast().getSourceNames(files.getFirst()))
+                .containsExactlyInAnyOrder("worker-40", "worker-41", "worker-42");
+        exclusions.avoidWorker("worker-99");
+        assertThat(createSchedule(files, 0).participants()).noneMatch(Participant::readsRemoteFiles);
+    }
+
+    private static int countFiles(Schedule schedule, String workerName) {
+        return schedule.participants().stream()
+                .filter(node -> node.getWorker().name().equals(workerName))
+                .mapToInt(node ->
+                        node.getFilesByScanId().getOrDefault(0, List.of()).size())
+                .sum();
+    }
+
     private Schedule createSchedule(List<DataFile> files, long shuffleBytes) {
         TableScan scan = new TableScan(0, 1, "readings", List.of(), Literal.TRUE, List.of(), false);
         DistributedPlan plan = new DistributedPlan(List.of(
@@ -143,7 +205,7 @@ class FragmentSchedulerTest {
                         1),
                 new Fragment(2, scan, Fragment.Placement.SOURCE, Fragment.Output.HASH, List.of(), 0, 0)));
         SchedulingInput input = new SchedulingInput(
-                new MembershipView(workers),
+                new MembershipView(workers, calibrationMicros),
                 workers.getFirst(),
                 replicaSetId -> IntStream.range(0, 3)
                         .mapToObj(offset -> "worker-" + (replicaSetId + offset) % WORKER_COUNT)

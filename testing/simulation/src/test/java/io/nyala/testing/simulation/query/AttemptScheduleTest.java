@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.attempt.RunOptions;
+import io.nyala.health.WorkerInfo;
 import io.nyala.testing.simulation.query.ModelQuery.Shape;
 import io.nyala.testing.simulation.query.QueryCluster.Run;
 import java.time.Duration;
@@ -149,6 +150,30 @@ class AttemptScheduleTest {
             assertThat(run.awaitEnd(FAILURE_DEADLINE).error).isNull();
             assertThat(run.supervisor.getAttemptCount()).isEqualTo(1);
         }
+    }
+
+    @Test
+    void everyWorkerAvoidsASilentRackWithinASecondAndNoQueryWaitsForItsDeath() {
+        int workerCount = 50;
+        QueryCluster cluster = new QueryCluster(1, workerCount);
+        Set<String> rack = Set.of("worker-3", "worker-13", "worker-23", "worker-33", "worker-43");
+        cluster.network.isolateMachines(rack);
+        ModelQuery query = ModelQuery.create(
+                Shape.SHUFFLE,
+                workerCount,
+                5,
+                IntStream.range(0, 2 * workerCount).map(index -> index / 2).toArray());
+        List<Run> runs = IntStream.range(0, 20)
+                .mapToObj(index -> "worker-" + index)
+                .filter(name -> !rack.contains(name))
+                .map(name -> cluster.startQuery(name, query, DEFAULT))
+                .toList();
+        cluster.simulator.runFor(Duration.ofMillis(500));
+        assertThat(cluster.membership.getClient("worker-49").getView().getWorkers())
+                .filteredOn(WorkerInfo::slow)
+                .extracting(WorkerInfo::name)
+                .containsExactlyInAnyOrderElementsOf(rack);
+        assertThat(runs).allMatch(run -> run.isEnded && run.error == null);
     }
 
     @Test
