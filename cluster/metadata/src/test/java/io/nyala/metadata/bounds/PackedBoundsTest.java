@@ -9,11 +9,13 @@ import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.TestLog;
+import io.nyala.metadata.WriteStatistics;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.ValueBounds;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -125,6 +127,22 @@ class PackedBoundsTest {
         log.commit(BoundColumns.createPreference(TABLE_ID, List.of(4, 30)));
 
         assertThat(BoundColumns.chooseColumnIds(log.getTable())).containsExactly(4, 30, 1, 45);
+    }
+
+    @Test
+    void veryLargeCommitOmitsBoundsAndKeepsOtherAttributes() {
+        FileAttributes other = new FileAttributes(new int[] {0}, new long[] {7});
+        NewFile file = log.createFile(0, "north")
+                .withAttributes(BoundsCollector.mergeAttributes(
+                        other, List.of(), collectBounds(DataType.INTEGER, List.of(5L))));
+        Change large = new Change.AddFiles(
+                TABLE_ID, Collections.nCopies(BulkCommits.MAX_FILE_COUNT_WITH_BOUNDS, file), WriteStatistics.EMPTY);
+        Change small = new Change.OverwritePartitions(TABLE_ID, List.of(file), WriteStatistics.EMPTY);
+
+        assertThat(BulkCommits.limitBounds(List.of(large)).getFirst()).isSameAs(large);
+        assertThat(BulkCommits.limitBounds(List.of(large, small)).getLast())
+                .isEqualTo(new Change.OverwritePartitions(
+                        TABLE_ID, List.of(file.withAttributes(other)), WriteStatistics.EMPTY));
     }
 
     private Manifest getManifest() {

@@ -9,6 +9,7 @@ import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.bounds.BulkCommits;
 import io.nyala.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -202,7 +203,9 @@ public final class Transaction {
             addLabels();
             releaseColumnIds();
             result = Optional.of(catalogCalls.commitChanges(
-                    prependVerifications(!isBlock && statementCount == 1), committedWriteIds, isSync));
+                    BulkCommits.limitBounds(prependVerifications(!isBlock && statementCount == 1)),
+                    committedWriteIds,
+                    isSync));
         }
         settings.clearLocalValues();
         return result;
