@@ -138,4 +138,13 @@ final class FragmentationTest {
                 new TableWrite(source.root(), 1, columns, source.getColumnNames(), List.of(), List.of(), output);
         return formatPlan(PlannerFixture.planRoot(write, List.of(output), allocator, 4, Set.of()));
     }
+
+    @Test
+    void recursionWhoseStepIsEmptyStaysOnTheCoordinator() {
+        assertThat(PlannerFixture.explainQuery("""
+        WITH RECURSIVE w (id) AS (SELECT id FROM regions
+        UNION SELECT s.id FROM w JOIN shipments s USING (id) WHERE day = date '2000-01-01')
+        SELECT weight, w.id FROM shipments LEFT JOIN w ON w.id = depot_id"""))
+                .containsPattern("on coordinator, output: broadcast\\s+(Project.*\\s+)?Recursive Union");
+    }
 }

@@ -43,6 +43,7 @@ public final class Replication {
         }
         return node instanceof VirtualScan
                 || node instanceof WorkTableScan
+                || node instanceof PlanNode.RecursiveUnion
                 || node instanceof SharedScan
                 || NodeExpressions.containsExpression(node, FunctionRegistry::requiresCoordinator);
     }
