@@ -3,6 +3,7 @@ package io.nyala.coordinator.attempt;
 import io.netty.buffer.ByteBuf;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.attempt.AttemptProfile.NodeProfile;
 import io.nyala.coordinator.schedule.Exclusions;
 import io.nyala.coordinator.schedule.Participant;
@@ -68,7 +69,7 @@ final class Attempt {
     private final List<Node> nodes;
     private final LatenessDetector lateness;
     private final StartEncoder encoder;
-    private final ScanTracker scans = new ScanTracker();
+    private final ScanTracker scans;
     private final BackupScans backups;
     private final long startNanos;
     private Registration reportRoute = () -> {};
@@ -95,6 +96,7 @@ final class Attempt {
         this.spool = environment.spoolFactory().get();
         this.startNanos = runtime.getNanos();
         this.encoder = new StartEncoder(attemptId, writeId, environment.queryId(), request, schedule);
+        this.scans = new ScanTracker(runtime.getTailFactor());
         this.backups = new BackupScans(runtime, environment, request, schedule, encoder, attemptId);
         boolean isCheap = schedule.participants().stream().allMatch(node -> node.getWorkNanos() < CHEAP_WORK_NANOS);
         this.tailFactor = Math.min(runtime.getTailFactor(), isCheap ? MAX_CHEAP_TAIL_FACTOR : Double.MAX_VALUE);
@@ -132,7 +134,7 @@ final class Attempt {
             Participant participant = schedule.participants().get(nodeIndex);
             if (participant.getReplaceableWorkNanos() > 0) {
                 scans.addScan(nodeIndex, participant.getReplaceableWorkNanos(), getElapsedNanos());
-                runtime.getBackupBudget().recordWork(BackupScans.getCostNanos(participant));
+                runtime.getBackupBudget().recordWork(BackupScans.getCostNanos(participant, 1));
             }
         }
         dispatchNanos = getElapsedNanos();
@@ -171,7 +173,8 @@ final class Attempt {
     /** Gives the files of each late node also to other replicas, outside exclusions. */
     void startDueBackups(Exclusions exclusions) {
         List<Integer> lateIndexes = scans.takeLateNodes(getElapsedNanos() - pausedNanos);
-        if (lateIndexes.isEmpty()) {
+        if (lateIndexes.isEmpty()
+                || LoadMeter.isClusterSaturated(runtime.getMembership().getView())) {
             return;
         }
         Exclusions backupExclusions = exclusions.createCopy();

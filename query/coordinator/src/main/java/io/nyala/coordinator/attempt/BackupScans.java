@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * files. The attempt never depends on them, so their failures are ignored. Confined to the query's event queue.
  */
 final class BackupScans {
+    /** The processor time of one more worker's messages and compilation. */
+    private static final double START_NANOS = 2_000_000;
+
     private static final class Backup {
         final BackupSpec spec;
         final WorkerInfo worker;
@@ -79,7 +82,7 @@ final class BackupScans {
                 schedule,
                 lateNode,
                 runtime.createSchedulingInput(request, exclusions, environment.random()));
-        if (members.isEmpty() || !runtime.getBackupBudget().acquireTokens(getCostNanos(lateNode))) {
+        if (members.isEmpty() || !runtime.getBackupBudget().acquireTokens(getCostNanos(lateNode, members.size()))) {
             return;
         }
         BackupSpec.Builder spec = BackupSpec.newBuilder().setGroupId(++groupCount);
@@ -141,9 +144,9 @@ final class BackupScans {
         }
     }
 
-    /** Returns what the replaceable fragments of node cost the cluster, their messages included. */
-    static double getCostNanos(Participant node) {
-        return node.getReplaceableWorkNanos() + 1_000_000;
+    /** Returns what the replaceable fragments of node cost the cluster when workerCount workers share them. */
+    static double getCostNanos(Participant node, int workerCount) {
+        return node.getReplaceableWorkNanos() + workerCount * START_NANOS;
     }
 
     private String getCoordinatorName() {

@@ -22,6 +22,7 @@ final class ScanTracker {
     private static final double TAIL_PEER_FACTOR = 1.5;
 
     private static final int TAIL_DIVISOR = 16;
+    private static final double MAX_BUSY_FACTOR = 2;
     private static final double MARGIN_NANOS = 5_000_000;
     /** With more scanning nodes than this, half of them must have delivered before any is late. */
     private static final int MAX_UNCOMPARED_NODE_COUNT = 3;
@@ -43,9 +44,17 @@ final class ScanTracker {
         }
     }
 
+    private final double tailFactor;
+    private final double busyFactor;
     private final Map<Integer, Scan> pendingScans = new LinkedHashMap<>();
     private final DoubleArrayList deliveredNanos = new DoubleArrayList();
     private final DoubleArrayList deliveredWorkNanos = new DoubleArrayList();
+
+    /** @param tailFactor 1 in an idle cluster. In a busy one more nodes are late, and repeating their work adds load */
+    ScanTracker(double tailFactor) {
+        this.tailFactor = tailFactor;
+        this.busyFactor = Math.clamp(tailFactor / 2, 1, MAX_BUSY_FACTOR);
+    }
 
     /** @param workNanos the estimated time of the node's replaceable fragments */
     void addScan(int nodeIndex, double workNanos, long sentNanos) {
@@ -83,14 +92,14 @@ final class ScanTracker {
         }
         double peerNanos = hasPeers ? getMedian(deliveredNanos) : 0;
         double peerWorkNanos = hasPeers ? getMedian(deliveredWorkNanos) : 0;
-        boolean isTail = pendingScans.size() <= Math.max(1, deliveredCount / TAIL_DIVISOR);
-        double peerFactor = isTail ? TAIL_PEER_FACTOR : PEER_FACTOR;
+        boolean isTail = pendingScans.size() <= Math.max(1, deliveredCount / (TAIL_DIVISOR * tailFactor));
+        double peerFactor = isTail ? TAIL_PEER_FACTOR : PEER_FACTOR * busyFactor;
         List<Integer> nodeIndexes = new ArrayList<>();
         for (Scan scan : pendingScans.values()) {
             double costNanos = scan.workNanos + OVERHEAD_NANOS;
             double timeoutNanos = hasPeers
                     ? peerFactor * peerNanos * Math.max(1, costNanos / (peerWorkNanos + OVERHEAD_NANOS))
-                    : UNCOMPARED_FACTOR * costNanos;
+                    : UNCOMPARED_FACTOR * busyFactor * costNanos;
             if (scan.groupCount < MAX_GROUP_COUNT
                     && (double) (nowNanos - scan.lastStartNanos)
                             > (timeoutNanos + MARGIN_NANOS) * (1 + scan.groupCount)) {
