@@ -49,6 +49,10 @@ so it provides the pruning. The price is that such a condition is evaluated twic
 scan without files is replaced by an empty relation. Hiding the annotations leaves the third, so a statement with a barrier
 shows a plan from only the rules that read no data.
 
+The first version missed two more outputs: the web page shows a statement's profile to its user, and `scanned_row_count`
+in `system.queries` tells whether file bounds excluded a condition, which allows a binary search for a hidden maximum.
+Both are now hidden from the user. Elapsed time carries the same signal, with noise, and cannot be hidden.
+
 ## REVOKE under REPEATABLE READ
 
 The transaction compared its own grants between the pinned and the current snapshot. That missed the owner of a view, and

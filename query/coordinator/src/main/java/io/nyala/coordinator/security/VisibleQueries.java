@@ -18,6 +18,7 @@ public record VisibleQueries(QueryHistory history, int roleId, String userName) 
     public List<QueryInfo> listQueries() {
         return history.listClusterQueries(roleId == ALL_ROLES ? null : userName).stream()
                 .filter(this::isVisible)
+                .map(info -> isRestricted(info) ? removeCounters(info) : info)
                 .toList();
     }
 
@@ -30,10 +31,36 @@ public record VisibleQueries(QueryHistory history, int roleId, String userName) 
     }
 
     public Optional<QueryDetail> findLocalDetail(String queryId) {
-        return history.findLocalDetail(queryId).filter(detail -> isVisible(detail.info()));
+        return history.findLocalDetail(queryId)
+                .filter(detail -> isVisible(detail.info()))
+                .map(detail -> isRestricted(detail.info())
+                        ? new QueryDetail(removeCounters(detail.info()), null, null)
+                        : detail);
     }
 
     private boolean isVisible(QueryInfo info) {
         return roleId == ALL_ROLES || info.getRoleId() == roleId;
+    }
+
+    /** The counters and the plan of a statement that reads a security barrier depend on the rows that it excludes. */
+    private boolean isRestricted(QueryInfo info) {
+        return roleId != ALL_ROLES && info.getBarrierViewCount() > 0;
+    }
+
+    private static QueryInfo removeCounters(QueryInfo info) {
+        return QueryInfo.newBuilder()
+                .setQueryId(info.getQueryId())
+                .setCoordinatorName(info.getCoordinatorName())
+                .setUserName(info.getUserName())
+                .setRoleId(info.getRoleId())
+                .setText(info.getText())
+                .setState(info.getState())
+                .setSqlState(info.getSqlState())
+                .setErrorMessage(info.getErrorMessage())
+                .setStartMicros(info.getStartMicros())
+                .setElapsedNanos(info.getElapsedNanos())
+                .setMetadataVersion(info.getMetadataVersion())
+                .setBarrierViewCount(info.getBarrierViewCount())
+                .build();
     }
 }

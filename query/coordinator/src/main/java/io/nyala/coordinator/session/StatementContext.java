@@ -184,6 +184,8 @@ public final class StatementContext {
 
     /** Runs plan to completion. The caller closes the result. */
     public QueryResult runPlan(Plan plan, RunOptions options) {
+        int barrierCount = SecurityBarriers.countBarriers(plan.analyzedRoot());
+        updateInfo(info -> info.setBarrierViewCount(info.getBarrierViewCount() + barrierCount));
         PlannedQuery restricted = plan.query();
         for (KeyQuery keyQuery : plan.query().keyQueries()) {
             restricted = applyKeyQuery(keyQuery, restricted, plan);

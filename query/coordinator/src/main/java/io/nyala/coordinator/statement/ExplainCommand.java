@@ -53,7 +53,7 @@ final class ExplainCommand implements Command {
         StatementContext.Plan plan = explained.getPlan(context);
         PlanPrinter.Annotations annotations = isAnalyze ? explained.runProfiled(context) : plan.query();
         List<String> lines = new ArrayList<>();
-        if (SecurityBarriers.containsBarrier(plan.analyzedRoot())) {
+        if (SecurityBarriers.countBarriers(plan.analyzedRoot()) > 0) {
             lines.addAll(
                     QueryPlanner.explainWithoutData(plan.analyzedRoot(), context.createPlanningContext(plan.scope())));
             lines.add("Fragments, estimates and measurements are not shown: they depend on rows that a view excludes");

@@ -34,7 +34,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Checks the contracts of PlanNode and Fragment. The methods return true, for use in assert, or throw AssertionError. */
+/** Checks the contracts of PlanNode and Fragment. The methods return true, for use in assert, or throw IllegalStateException. */
 final class PlanValidator {
     private PlanValidator() {}
 
@@ -54,8 +54,8 @@ final class PlanValidator {
                         () -> "the shared plan lacks a column of " + PlanPrinter.formatNode(scan));
             }
             return true;
-        } catch (AssertionError e) {
-            throw new AssertionError(
+        } catch (IllegalStateException e) {
+            throw new IllegalStateException(
                     "invalid plan after %s: %s\n%s"
                             .formatted(
                                     rule.getClass().getSimpleName(),
@@ -191,12 +191,15 @@ final class PlanValidator {
     }
 
     private static void checkFragment(boolean isValid, Fragment fragment, String problem) {
-        checkCondition(isValid, () -> "fragment " + fragment.id() + " " + problem);
+        checkCondition(
+                isValid,
+                () -> "fragment " + fragment.id() + " " + problem + ":\n"
+                        + String.join("\n", PlanPrinter.formatTree(fragment.root())));
     }
 
     private static void checkCondition(boolean isValid, Supplier<String> message) {
         if (!isValid) {
-            throw new AssertionError(message.get());
+            throw new IllegalStateException(message.get());
         }
     }
 }

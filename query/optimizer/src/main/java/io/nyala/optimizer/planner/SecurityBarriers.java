@@ -11,8 +11,8 @@ import io.nyala.plan.PlanTraversal;
 public final class SecurityBarriers {
     private SecurityBarriers() {}
 
-    public static boolean containsBarrier(PlanNode root) {
-        return PlanTraversal.containsNode(root, SecurityBarrier.class::isInstance);
+    public static int countBarriers(PlanNode root) {
+        return PlanTraversal.findNodes(root, SecurityBarrier.class).size();
     }
 
     /** Whether an expression of such a view can fail on a row that the view excludes, and quote a value of that row. */

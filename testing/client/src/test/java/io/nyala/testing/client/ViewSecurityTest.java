@@ -93,6 +93,17 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @Test
+    void conditionsPruneAndOnlySuperusersSeeByHowMuch() throws SQLException {
+        String sql = "SELECT max(id) AS " + schemaName + " FROM joined WHERE part = 1";
+        String countersSql = "SELECT scanned_row_count FROM system.queries WHERE text = '" + sql + "'";
+
+        assertThat(query(reader, sql)).containsExactly("5998");
+
+        assertThat(query(reader, countersSql)).containsExactly("0");
+        assertThat(Long.parseLong(query(countersSql).getFirst())).isBetween(1L, 2000L + 3000);
+    }
+
+    @Test
     void repeatableReadAppliesRevocationFromTheOwnerOfAView() throws SQLException {
         String ownerName = schemaName + "_owner";
         execute(
