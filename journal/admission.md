@@ -18,6 +18,10 @@ These were compared by reasoning; only the last was built.
 After each grant the coordinator tries all later workers in parallel, and releases those behind the first refusal. A simulation
 runs 100 queries over random sets of 12 workers, with cancellations, and with a killed or frozen holder.
 
+**A convoy on 250 machines.** At 400 queries/s, wide scans queued for 27 s: each held permits on up to 249 workers while it waited for
+the next. A worker that only scans a small share now needs no permit until the query grows there, and a worker frees its permit when its own
+fragments end. A query that was refused after growing still needs permits everywhere, or its restart would wait for nothing.
+
 ## Estimates are wrong
 
 The first version trusted the optimizer's class. 64 groupings of 200,000 rows with 320-byte values were all "short", ran at once,

@@ -72,7 +72,14 @@ public final class PermitServer {
             endFuture = handle.getCompletionFuture();
             return handle;
         } finally {
-            endFuture.whenComplete((_, _) -> queue.releasePermit(resources.getPermitId()));
+            endFuture.whenComplete((_, _) -> {
+                queue.releasePermit(resources.getPermitId());
+                if (isReserved(resources.getAdmission())) {
+                    // The permit is not kept while the query's other nodes finish. A retry is granted a new one at
+                    // once.
+                    transport.getScheduler().execute(() -> releaseHold(resources.getPermitId()));
+                }
+            });
         }
     }
 

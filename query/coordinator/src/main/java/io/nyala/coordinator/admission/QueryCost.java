@@ -76,6 +76,7 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
      */
     public static boolean needsPermit(ResourceRequest resources, long stateBytes, int nodeCount) {
         return resources.getAdmission() == Admission.EXCLUSIVE
+                || resources.getIsUnderestimated()
                 || stateBytes >= LARGE_STATE_BYTES / NODE_SHARE_DIVISOR
                 || (double) resources.getRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
     }
@@ -99,6 +100,7 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
             request.setAdmission(admission)
                     .setPermitId(ThreadLocalRandom.current().nextLong())
                     .setRowCount((long) rowCount)
+                    .setIsUnderestimated(!isLarge())
                     .setSizeClass((int) Math.log10(Math.clamp(rowCount, 1, 1e18)))
                     .addAllFragmentStateBytes(fragmentStateBytes);
         }
