@@ -44,6 +44,7 @@ public final class Replication {
         return node instanceof VirtualScan
                 || node instanceof WorkTableScan
                 || node instanceof PlanNode.RecursiveUnion
+                || node instanceof PlanNode.Sort
                 || node instanceof SharedScan
                 || NodeExpressions.containsExpression(node, FunctionRegistry::requiresCoordinator);
     }
