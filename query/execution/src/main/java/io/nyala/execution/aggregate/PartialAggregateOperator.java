@@ -4,47 +4,66 @@ import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** The PARTIAL and MERGE steps, which may emit a group several times and so need only bounded memory. */
 public final class PartialAggregateOperator implements Operator {
     private final AggregateLayout layout;
     private final NodeContext context;
-    private final PreAggregator preAggregator;
+    private final PartialTables tables;
+    private final boolean ownsTables;
+    private final Deque<PreAggregator> finishedTables = new ArrayDeque<>();
     private @Nullable Batch bypassedBatch;
     private SupplierSource.@Nullable BatchSupplier states;
 
-    public PartialAggregateOperator(AggregateLayout layout, NodeContext context) {
+    /** @param sharedTables null if this instance has a table of its own */
+    public PartialAggregateOperator(AggregateLayout layout, NodeContext context, @Nullable PartialTables sharedTables) {
         this.layout = layout;
         this.context = context;
-        preAggregator = new PreAggregator(layout, context);
+        ownsTables = sharedTables == null;
+        tables = sharedTables == null ? new PartialTables(layout, context) : sharedTables;
+        tables.addUser();
     }
 
     @Override
     public void pushBatch(Batch batch) {
-        if (preAggregator.tryAddInput(batch)) {
-            startDraining(preAggregator.takeFullTable());
-        } else {
-            bypassedBatch = GroupAggregator.convertToStates(batch, layout, context);
+        PreAggregator table = tables.borrowTable();
+        try {
+            if (table.tryAddInput(batch)) {
+                startDraining(table.takeFullTable());
+            } else {
+                bypassedBatch = GroupAggregator.convertToStates(batch, layout, context);
+            }
+        } finally {
+            tables.returnTable(table);
         }
     }
 
     @Override
     public void finishInput() {
-        startDraining(preAggregator.takeTable());
+        finishedTables.addAll(tables.removeUser());
     }
 
     @Override
     public @Nullable Batch pollOutput() {
         Batch batch = states == null ? bypassedBatch : states.getNextBatch();
         bypassedBatch = null;
+        while (batch == null && !finishedTables.isEmpty()) {
+            startDraining(finishedTables.remove().takeTable());
+            batch = states == null ? null : states.getNextBatch();
+        }
         states = batch == null ? null : states;
         return batch;
     }
 
     @Override
     public void close() {
-        preAggregator.close();
+        finishedTables.forEach(PreAggregator::close);
+        if (ownsTables) {
+            tables.close();
+        }
     }
 
     private void startDraining(@Nullable GroupAggregator table) {

@@ -3,6 +3,7 @@ package io.nyala.execution.compile;
 import io.nyala.execution.aggregate.AggregateLayout;
 import io.nyala.execution.aggregate.Aggregation;
 import io.nyala.execution.aggregate.PartialAggregateOperator;
+import io.nyala.execution.aggregate.PartialTables;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
@@ -40,8 +41,13 @@ final class BlockingCompiler {
                 .withFilters(demand.translateFilters(node.keys(), node.keys()));
         RowStream input = compiler.compileNode(node.input(), inputDemand).selectColumns(layout.getInputColumns());
         if (node.step() == AggregateStep.PARTIAL || node.step() == AggregateStep.MERGE) {
+            PartialTables sharedTables = compiler.environment.assignment().instanceCount() > context.getThreadCount()
+                    ? context.group().registerResource(new PartialTables(layout, context))
+                    : null;
             return input.addOperator(
-                    () -> new PartialAggregateOperator(layout, context), context.statistics(), node.getOutputColumns());
+                    () -> new PartialAggregateOperator(layout, context, sharedTables),
+                    context.statistics(),
+                    node.getOutputColumns());
         }
         Aggregation aggregation = new Aggregation(layout, context);
         return compiler.openStreamAfter(

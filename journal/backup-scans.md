@@ -1,0 +1,55 @@
+# Backup scans: late binding of files
+
+**Problem.** Every file was assigned once, from loads a second old, and the only remedy for a late worker repeated the whole
+query after 300 ms or more. On 250 one-core machines at 60 queries/s, the slowest scan of a heavy query ended at 381 ms of its
+440, although a worker's share was 34 ms on average.
+
+## Who accepts an output
+
+| Option | Why not, or why |
+|---|---|
+| The coordinator confirms each sender | One more round trip, 3 to 30 ms, for every shuffle, late or not |
+| One output per file | A worker's partial aggregate covers all its files. Forty outputs instead of one would multiply a sweep's rows |
+| **Each receiver chooses, per sender, its stream or one whole group of backup scans** | Nothing changes while nobody is late |
+
+The late worker's files have different other replicas, so a *group* of backup scans replaces it. The original wins with its first
+frame and a group with its last. A backup's output is one frame per receiver, and it gives up beyond the credit window.
+
+The first design also let a group win as soon as one member had filled its window. A failed member would then have had to fail
+the attempt. Without that rule nothing ever depends on a backup, and its failures are simply ignored.
+
+Two receivers of a shuffle may choose differently. That is right only if both executions produce the same rows, so with several
+receivers the fragment must be deterministic. Each receiver adds up the count and a hash sum of the files behind what it accepted,
+and compares them with the coordinator's.
+
+A replaceable scan holds its first frame back until 512 KiB instead of 64, since that frame binds the receiver.
+
+Not covered: a scan that joins with broadcast rows, and the receivers of a shuffle. They still need a second whole attempt.
+
+## When to start one
+
+All runs are on one fleet, whose machines differ in speed by a factor of three. Variants in one row group ran at the same time,
+as separate drivers with different session settings, because the JIT's drift between consecutive runs exceeds most effects.
+Each has only 16 to 26 heavy queries and 56 to 118 sweeps, so their p99 is a maximum. Answers were not checked in these runs.
+
+| At 60 queries/s in all; p50 / p99, ms | Dashboard | Sweep | Heavy | All |
+|---|---|---|---|---|
+| No backups (on a build whose warm-up failed) | 59 / 295 | 227 / 554 | 556 / 1,210 | 51 / 436 |
+| Backups at 1.5 times the peers' median | 60 / 254 | 216 / 854 | 580 / 1,191 | 52 / 522 |
+| None of this entry or of `slow-and-hot-workers.md` | 46 / 258 | 185 / 953 | 462 / 1,071 | 39 / 427 |
+| All of both; backups at 3 times the median, and 1.5 for the last 16th | 46 / 179 | 173 / 451 | 380 / 603 | 41 / 353 |
+| No backups; the rest as in the row above (other restart, 23 tables per worker in a sweep) | 56 / 390 | 271 / 607 | 473 / 994 | 46 / 548 |
+| Pull: a replica that has finished takes files at once, with no timeout | 51 / 336 | 386 / 1,026 | 561 / 954 | 46 / 595 |
+
+**The wrong guess** was that stragglers among the scanners bound a heavy query. The first pair shows no gain, with 41 backup scans
+per wide query. `EXPLAIN ANALYZE` then showed that the slowest scanner was usually a *receiver*, whose own scan shares a core with
+the rows of 230 senders, and which no backup can relieve. See `slow-and-hot-workers.md`.
+
+**Pull** (commit "Let replicas that have finished pull the files of the others") repeats up to half of a wide query's scans, since
+half of the workers are always behind the median. It helped dashboards a little and made sweeps 40% slower. It was removed.
+
+**Backups amplified overload.** At 300 queries/s a wide query started 83 of them, and the cluster shed reads for 20 s. The budget
+charged a late worker once, although its group had about five members, each with a start message and a frame per receiver. With
+timeouts twice as long and the short one only for the last 1%, 330 queries/s held with a p99 of 855 ms. The timeouts now grow
+with the broadcast loads, and each member is charged. The gain of backups alone in a healthy cluster was not isolated beyond the
+dashboards' tail; they are what keeps a frozen worker or a silent rack from costing whole attempts.
