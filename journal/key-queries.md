@@ -35,8 +35,9 @@ threshold instead, and at most N row groups are decoded.
   for `min(x)` and `max(x)`. That makes four calls, and the rule starts at four sums.
 - **An exact `avg`** is a boxed division per group. Below a top-N that does not sort by it, it becomes a sum and a count.
 - **`ReduceProbeSides`** costed a table of 12 million keys on every node as if it were in the cache, and ignored that the whole
-  build side is kept. Both now count above 4 million keys. The reported query was not reproduced: three joins on three keys
-  of 3 to 5 million rows did not use the rule before either.
+  build side is kept. Both now count above 4 million keys. The reported query was not reproduced: two joins on three keys
+  of 3 to 5 million rows did not use the rule before either. In a planner test with 12.5 million of 100 million keys, the
+  new costs alone still chose it, so it is now refused above 8 million keys, where the executor builds no Bloom filter.
 - **Correlated filters.** Five conditions that all mean one city gave 1 row for 60,000. Halving the weight of each further
   column everywhere would change most TPC-DS estimates, whose columns are independent. It therefore only raises estimates below
   0.5% of a table with a million rows. The plans of two such test queries were already right, so no gain was measured.
@@ -47,6 +48,7 @@ Processor time of the workers, from `system.queries`; three workers, 4 and 20 mi
 
 | Query | Rule | Without, ms | With, ms |
 |---|---|---|---|
+| Readings of the holidays in a calendar | `query_build_keys` | 148 | 10 |
 | 90 sums of `x + k` | `factor_sums` | 407 | 34 |
 | `SELECT *` of 57 columns, top 10 | `query_top_keys` | 1,110 | 298 |
 | The same with a `LIKE` filter | `query_top_keys` | 1,277 | 829 |

@@ -11,9 +11,9 @@ a short query cannot afford more passes.
 moving the classes that other modules import. Stable node ids were not added. Only `ReduceProbeSides` assigns estimates to
 node objects, and it is declared last.
 
-The validator now runs after every pass in the SQL tests' workers. In its first 100,000 random queries it found no invalid
+The validator now runs after every pass in the SQL tests' workers. In about 50,000 random queries it found no invalid
 rewrite, and two subplans that were replicated to workers although they belong on the coordinator: a recursion whose step
-had been pruned to nothing, and a sort that an unused `LIMIT ALL` had kept. It first threw `AssertionError`, which ended the
+had been pruned to nothing, and a sort whose order nothing used. It first threw `AssertionError`, which ended the
 session and hid the query from the report.
 
 ## Shuffle size

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -139,5 +140,15 @@ final class JoinPlanningTest {
         assertThat(query.estimatedRowCounts().values())
                 .isNotEmpty()
                 .allMatch(rowCount -> rowCount > 100 && rowCount < 20_000);
+    }
+
+    @Test
+    void millionsOfKeysAreNotBroadcastToReduceAShuffle() {
+        String sql = """
+        SELECT sum(a.weight * b.weight) FROM shipments a JOIN shipments b USING (id, customer_id, depot_id)
+        WHERE b.weight <= 625""";
+
+        assertThat(PlannerFixture.formatPlan(PlannerFixture.planQuery(sql, 3, Set.of(OptionalRule.BROADCAST_JOINS))))
+                .doesNotContain("Semi Join");
     }
 }

@@ -35,6 +35,9 @@ import java.util.List;
 public final class ReduceProbeSides implements OptimizerRule {
     private static final double MAX_SELECTIVITY = 0.5;
 
+    /** The executor builds no Bloom filter of more keys, so the scan would still decode every row. */
+    private static final double MAX_KEY_COUNT = 8 << 20;
+
     private final PlanningState state;
     private final CardinalityEstimator estimator;
     private final CostModel costModel;
@@ -129,6 +132,7 @@ public final class ReduceProbeSides implements OptimizerRule {
             Estimate keys = estimator.estimateNode(Plans.selectColumns(build, List.of(buildKey)));
             Estimate result = estimator.estimateNode(createSemiJoin(input, column, build, buildKey));
             boolean isBeneficial = result.rowCount() <= MAX_SELECTIVITY * probe.rowCount()
+                    && keys.rowCount() <= MAX_KEY_COUNT
                     && costModel.prefersBroadcast(probe, keys)
                     && costModel.estimateReductionSaving(probe, estimator.estimateNode(build), keys, result) > 0;
             if (!state.context().acceptsRewrite(isBeneficial)) {
