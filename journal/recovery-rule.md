@@ -59,7 +59,8 @@ All scripted schedules passed on real processes before the simulation existed. I
 
 1. **Two restarted followers revived a deposed leader.** They had elected another one and forgotten that term. Comparing with all
    three replicas looked complete, they caught up with the old leader, and no verification ran. Now a replica jumps to an unused
-   term unless a majority of the group is caught up.
+   term unless a majority of the group already votes. Requiring a caught-up majority was too strict: a third replica that started just
+   after the others deposed their new leader.
 2. **A late replica never joined.** It had jumped above the term of a leader that was waiting for it, and answered with an error
    instead of its term. This appeared only once the first fix made jumps common.
 3. **A state without witnesses satisfied the rule.** A worker that is no witness never fsyncs, so after a power loss it can be at
@@ -77,3 +78,20 @@ stop being silent, so clusters with all nodes up waited forever. Its log was pas
 Known limits. If all holders of a *change of the witnesses* lose it, later commits on the new set are hidden, because nobody
 knows whom to wait for; the new witnesses then halt. A foreign catalog directory without a cluster id can win an election. It does not
 serve, but the two other replicas set their logs aside, and recover from the witnesses once it is gone.
+
+## Cost
+
+Five workers and three replicas on an idle 32-core machine, one JDBC session, before and after the change. Each latency is the
+median of four alternating runs' medians, with their range. The failover rows are 18 samples each from `FailoverTimeTest`.
+
+| | Before | After |
+|---|---|---|
+| `CREATE SCHEMA` with sync | 6.9 ms (6.4 to 7.3) | 6.8 ms (6.2 to 7.3) |
+| The same without sync | 4.3 ms (3.9 to 4.8) | 4.5 ms (4.2 to 5.1) |
+| Read of an empty table | 0.64 ms (0.58 to 0.69) | 0.67 ms (0.64 to 0.69) |
+| The same with both services down | 0.49 ms (0.47 to 0.52) | 0.49 ms (0.47 to 0.51) |
+| First write after the leader is killed | 1.24 s (0.97 to 1.60) | 1.21 s (0.88 to 1.48) |
+| First write after the leader is frozen | 1.36 s (1.04 to 1.54) | 1.29 s (0.82 to 6.07) |
+
+The one sample of 6.07 s is not explained; the next highest was 1.49 s. It did not recur in 60 further failovers (at most 1.8 s),
+which ran after a late replica had stopped deposing a new leader.

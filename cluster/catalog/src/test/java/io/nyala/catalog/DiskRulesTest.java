@@ -79,7 +79,6 @@ class DiskRulesTest {
         }
     }
 
-    /** The late replica jumps to a later term than the waiting leader's, and must depose it to be heard. */
     @Test
     void thirdReplicaJoinsALeaderThatDoesNotServeYet() throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 3).startAll(5)) {

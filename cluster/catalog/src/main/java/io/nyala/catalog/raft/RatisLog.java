@@ -240,6 +240,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             try {
                 if (current == null || diverged || !current.isAlive()) {
                     restartReplica(service);
+                    startNanos = System.nanoTime();
                     continue;
                 }
                 current.compactLog();

@@ -109,6 +109,7 @@ public final class VotingBarrier {
                 .setLastEntryTerm(ownLastEntry.getTerm())
                 .setLastEntryIndex(ownLastEntry.getIndex())
                 .setServing(serving)
+                .setVoting(open)
                 .setCaughtUp(localState == RecoveryState.CONTINUOUS)
                 .setEmptyDisk(localState == RecoveryState.EMPTY);
     }
@@ -147,9 +148,9 @@ public final class VotingBarrier {
             statuses.values().forEach(status -> term = Math.max(term, status.getTerm()));
         }
         // A majority that has restarted may have forgotten a whole term, and with it that its leader was deposed.
-        long caughtUpCount =
-                statuses.values().stream().filter(ReplicaStatus::getCaughtUp).count();
-        boolean mayHaveForgottenTerm = !open && caughtUpCount <= replicaNames.size() / 2;
+        long votingCount =
+                statuses.values().stream().filter(ReplicaStatus::getVoting).count();
+        boolean mayHaveForgottenTerm = !open && votingCount <= replicaNames.size() / 2;
         if (mayHaveForgottenTerm || (!comparedWithAll && highestEntry.compareTo(lastEntry) < 0)) {
             term = Math.max(term + MIN_TERM_JUMP, unusedTerm);
         }

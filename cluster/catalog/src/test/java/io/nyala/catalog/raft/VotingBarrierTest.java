@@ -43,13 +43,32 @@ class VotingBarrierTest {
 
     @Test
     void restartedMajorityDeposesTheRemainingLeader() {
-        ReplicaStatus restarted =
-                createStatus(2, OLD_ENTRY).toBuilder().setCaughtUp(false).build();
+        ReplicaStatus restarted = createStatus(2, OLD_ENTRY).toBuilder()
+                .setCaughtUp(false)
+                .setVoting(false)
+                .build();
         ReplicaStatus leader =
                 createStatus(2, OLD_ENTRY).toBuilder().setServing(true).build();
         barrier.recordStatuses(OLD_ENTRY, Map.of("b", restarted, "c", leader), false, _ -> false, UNUSED_TERM);
         assertThat(barrier.mayFollow(leader.getTerm())).isFalse();
         assertThat(barrier.isCaughtUp()).isFalse();
+    }
+
+    @Test
+    void lateReplicaJoinsAMajorityThatVotesWithoutDeposingItsLeader() {
+        ReplicaStatus voting =
+                createStatus(2, OLD_ENTRY).toBuilder().setCaughtUp(false).build();
+        barrier.recordStatuses(OLD_ENTRY, Map.of("b", voting, "c", voting), false, _ -> false, UNUSED_TERM);
+        assertThat(barrier.mayFollow(voting.getTerm())).isTrue();
+    }
+
+    @Test
+    void replicaThatHasJumpedLetsRaftDeposeTheEarlierLeader() {
+        barrier.recordStatuses(OLD_ENTRY, ONE_PEER, false, _ -> true, UNUSED_TERM);
+        assertThat(barrier.mayHandleAppend(2, 2))
+                .as("before Raft has the new term")
+                .isFalse();
+        assertThat(barrier.mayHandleAppend(2, UNUSED_TERM)).isTrue();
     }
 
     @Test
@@ -99,6 +118,7 @@ class VotingBarrierTest {
     private static ReplicaStatus createStatus(long term, TermIndex lastEntry) {
         return ReplicaStatus.newBuilder()
                 .setCaughtUp(true)
+                .setVoting(true)
                 .setTerm(term)
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
