@@ -5,8 +5,10 @@ import io.nyala.benchmark.freight.data.FileGenerator;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.data.TableSpec;
 import io.nyala.common.FileTrees;
+import io.nyala.common.SqlState;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -109,19 +111,32 @@ public final class FreightLoader {
                 "Imported %d tables in %.1f s%n", tables.size(), (double) (System.nanoTime() - startNanos) / 1e9);
     }
 
-    /** The statements replace the table, so they can be repeated when an overloaded machine leaves an outcome unknown. */
+    /** An overloaded catalog can leave an outcome unknown. If that commit took effect, the files have been moved. */
     private static void importTable(Statement statement, TableSpec table) throws SQLException {
+        boolean isOutcomeUnknown = false;
         for (int attempt = 1; ; attempt++) {
             try {
                 statement.execute("DROP TABLE IF EXISTS %s; %s; ALTER TABLE %s IMPORT FILES FROM '%s' MOVE"
                         .formatted(table.name(), table.formatCreateStatement(), table.name(), table.name()));
                 return;
             } catch (SQLException e) {
+                isOutcomeUnknown |=
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN.getCode().equals(e.getSQLState());
+                if (isOutcomeUnknown && hasTable(statement, table.name())) {
+                    return;
+                }
                 if (attempt == MAX_ATTEMPT_COUNT) {
                     throw e;
                 }
                 System.out.println("Importing " + table.name() + " again: " + e.getMessage());
             }
+        }
+    }
+
+    private static boolean hasTable(Statement statement, String tableName) throws SQLException {
+        try (ResultSet rows = statement.executeQuery(
+                "SELECT 1 FROM information_schema.tables WHERE table_name = '%s'".formatted(tableName))) {
+            return rows.next();
         }
     }
 

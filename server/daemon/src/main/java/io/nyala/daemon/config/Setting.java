@@ -195,7 +195,7 @@ public record Setting<T>(
             ValueParsers::parseSize,
             null,
             EnumSet.of(WORKER),
-            "The disk space that all queries on this worker may spill to together. 0 turns spilling off. Default: half of the space that is free at startup.");
+            "The disk space that all queries on this worker may spill to together. Default: half of the space that is free at startup.");
     public static final Setting<Long> SPOOL_LIMIT = define(
             "spool-limit",
             "SIZE",
