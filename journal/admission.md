@@ -50,3 +50,19 @@ Limits of roles are per worker. A count for the cluster would need an owner, and
 When a rack returned to the fleet, the backlog congested more than a twentieth of the workers for over 5 s, and 47 queries were
 refused. Shedding now does not begin for 30 s after 4% of the workers changed availability. If it has begun it goes on, so that workers
 which flap under overload do not switch it off. This has a unit test, and was not run on a fleet.
+
+## Result
+
+The overload benchmark of `docs/memory.md`, on the previous release and on this code, three runs each. The previous release did not
+finish the later scenarios of every run within 55 s.
+
+| 64 statements | Failed before | Failed now | p99 of the short query before, ms | Now, ms |
+|---|---|---|---|---|
+| Groupings | 44-47 | 0 | 1,212-1,926 | 141-194 |
+| Joins | 38-48, with one false death (two runs) | 0 | 15,969-18,615 | 134-192 |
+| Scans | 0 (two runs) | 0 | 2,298-3,475 | 185-1,776 |
+| COPY | 0 (one run) | 0 | 734 | 184-213 |
+
+The scans miss the target of 200 ms. They read 3 million rows and hold nothing, so they are short by estimate and never need a permit.
+The likely cause, not confirmed, is that each stays in the executors' short lane for 100 ms: 64 of them on four threads are 1.6 s.
+Counting the cost of expressions in the estimate is the next thing to try.

@@ -107,7 +107,7 @@ public final class SpillCommand implements Callable<Integer> {
                     throw e;
                 }
                 System.out.print("out of memory | |");
-                statement.execute("SET memory_limit = '1PB'");
+                statement.execute("SET memory_limit = '100TB'");
                 return QueryAnswer.fetchAnswer(duckDb, sql);
             }
         }
