@@ -1,5 +1,9 @@
 package io.nyala.testing.sql;
 
+import io.nyala.testing.sql.PostgresServer;
+import io.nyala.testing.sql.QueryOutcome;
+import io.nyala.testing.sql.OutcomeComparison;
+import org.junit.jupiter.api.io.CleanupMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.LocalCluster;
@@ -56,7 +60,7 @@ class PostgresOracleTest {
     }
 
     @BeforeAll
-    static void startServers(@TempDir Path directory) {
+    static void startServers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         postgres = PostgresServer.start();
         cluster = startCluster(directory, Map.of("spill-limit", SPILL_LIMIT));
     }

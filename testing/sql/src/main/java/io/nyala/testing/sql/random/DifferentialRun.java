@@ -65,7 +65,7 @@ public final class DifferentialRun {
         int comparedCount = 0;
         int nonEmptyCount = 0;
         int outOfMemoryCount = 0;
-        for (long seed = schemaSeed << 32; comparedCount < queryCount; seed++) {
+        for (long seed = schemaSeed << 32; comparedCount < queryCount && !nyala.isClosed(); seed++) {
             QueryGenerator.GeneratedQuery query = new QueryGenerator(schema, seed).generateStatement();
             Invocation invocation = chooseInvocation(new Choices(-seed), query);
             QueryOutcome expected = executeInvocation(postgres, invocation);
