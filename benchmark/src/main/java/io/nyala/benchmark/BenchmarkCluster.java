@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.postgresql.util.PSQLState;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -49,8 +51,25 @@ public final class BenchmarkCluster implements AutoCloseable {
                 .toList();
     }
 
-    /** Connects to a JDBC URL, or to a libpq URI with a user and a password. */
+    /** Connects to a JDBC URL, or to a libpq URI with a user and a password, and sets query_cache = off. */
     public static Connection openConnection(String url) throws SQLException {
+        return disableQueryCache(connectToUrl(url));
+    }
+
+    /** Sets query_cache = off, unless the server lacks that setting, and returns connection. */
+    public static Connection disableQueryCache(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET query_cache = off");
+        } catch (SQLException e) {
+            if (!PSQLState.UNDEFINED_OBJECT.getState().equals(e.getSQLState())) {
+                connection.close();
+                throw e;
+            }
+        }
+        return connection;
+    }
+
+    private static Connection connectToUrl(String url) throws SQLException {
         if (url.startsWith("jdbc:")) {
             return DriverManager.getConnection(url);
         }

@@ -1,5 +1,6 @@
 package io.nyala.benchmark.client;
 
+import io.nyala.benchmark.BenchmarkCluster;
 import io.nyala.cli.ConnectionOptions;
 import io.nyala.cli.NyalaCommand;
 import java.io.BufferedOutputStream;
@@ -38,7 +39,7 @@ final class ClientPaths implements AutoCloseable {
 
     ClientPaths(String url) throws SQLException {
         this.url = url;
-        connection = ConnectionOptions.openConnection(url, "benchmark");
+        connection = BenchmarkCluster.disableQueryCache(ConnectionOptions.openConnection(url, "benchmark"));
         copyManager = connection.unwrap(PGConnection.class).getCopyAPI();
         execute("CREATE SCHEMA %1$s; SET search_path = %1$s; CREATE TABLE inserted %2$s"
                 .formatted(SCHEMA_NAME, COLUMNS));

@@ -2,6 +2,7 @@ package io.nyala.benchmark.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.nyala.benchmark.BenchmarkCluster;
 import io.nyala.cli.ConnectionOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -141,7 +142,7 @@ public final class OverloadCommand implements Callable<Integer> {
         AtomicInteger failureCount = new AtomicInteger();
         BlockingQueue<Connection> connections = new LinkedBlockingQueue<>();
         while (connections.size() < 8) {
-            connections.add(ConnectionOptions.openConnection(urls.getFirst(), "probe"));
+            connections.add(openConnection(0, "probe"));
         }
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             while (!end.isDone()) {
@@ -177,8 +178,13 @@ public final class OverloadCommand implements Callable<Integer> {
         return runStatement(0, "SELECT string_agg(incarnation::text, ',' ORDER BY name) FROM system.nodes");
     }
 
+    private Connection openConnection(int clientIndex, String applicationName) throws SQLException {
+        return BenchmarkCluster.disableQueryCache(
+                ConnectionOptions.openConnection(urls.get(clientIndex % urls.size()), applicationName));
+    }
+
     private String runStatement(int clientIndex, String sql) {
-        try (Connection connection = ConnectionOptions.openConnection(urls.get(clientIndex % urls.size()), "overload");
+        try (Connection connection = openConnection(clientIndex, "overload");
                 Statement statement = connection.createStatement()) {
             if (sql.startsWith("COPY")) {
                 return Long.toString(connection
