@@ -11,7 +11,10 @@ public enum Extension {
     TABLE_SORT_KEY(4),
 
     CLUSTER_IDENTITY(6),
-    TABLE_BOUND_COLUMNS(7);
+    TABLE_BOUND_COLUMNS(7),
+
+    /** Present while the table may have rows of imports that are missing from its ImportedFiles. */
+    TABLE_UNRECORDED_IMPORTS(12);
 
     private final int tag;
 

@@ -76,6 +76,12 @@ public interface MetadataSnapshot {
 
     ImportedFiles getImportedFiles(int tableId);
 
+    /**
+     * Whether a release of FeatureLevel.INITIAL added the file. Its imports verified no Bloom filter, and could link every
+     * replica to the source.
+     */
+    boolean isInitialLevelFile(long fileId);
+
     ReplicaSet getReplicaSet(int replicaSetId);
 
     Collection<ReplicaSet> getReplicaSets();

@@ -35,6 +35,7 @@ import io.nyala.storage.transfer.ReplicaServer;
 import io.nyala.storage.transfer.RestoreSource;
 import io.nyala.storage.write.SortingWriter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ import java.util.concurrent.Future;
 public final class StorageService implements FileStore, AutoCloseable {
     private final Peers peers;
     private final ReplicaDirectory directory;
-    private final FileOpener opener = new FileOpener();
+    private final FileOpener opener;
     private final ExecutorService blockingExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("storage-io-", 0).factory());
     /** Platform threads, because computation on a virtual thread would keep other tasks off its carrier. */
@@ -66,6 +67,7 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     private StorageService(StorageConfig config, Peers peers, RestoreSource restoreSource) throws IOException {
         this.peers = peers;
+        opener = new FileOpener(fileId -> !peers.metadata().getSnapshot().isInitialLevelFile(fileId));
         directory = new ReplicaDirectory(config.dataDirectory());
         ReplicaPins pins = new ReplicaPins(MonotonicClock.SYSTEM);
         copier = new ReplicaCopier(config, peers, directory, suspects, pins, restoreSource, blockingExecutor);
@@ -101,6 +103,7 @@ public final class StorageService implements FileStore, AutoCloseable {
         service.maintenance.startPolling("cleanup of moved sources", movedSources::finishClosedWrites);
         new ImportServer(
                         config.importDirectory(),
+                        Files.createDirectories(config.dataDirectory().resolve("source-checksums")),
                         service.peers,
                         service.directory,
                         service.copier,

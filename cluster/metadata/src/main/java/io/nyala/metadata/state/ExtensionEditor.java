@@ -1,8 +1,10 @@
 package io.nyala.metadata.state;
 
+import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Extension;
 import io.nyala.metadata.Extensions;
 import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.Role;
@@ -22,6 +24,14 @@ record ExtensionEditor(MetadataState state) {
     void raiseFeatureLevel(int level) {
         checkFeatureLevel(level);
         state.featureLevel = Math.max(state.featureLevel, level);
+    }
+
+    /** Releases of FeatureLevel.INITIAL recorded no import, so any table that has had a file may have such rows. */
+    void markUnrecordedImports() {
+        state.getTables()
+                .filter(table -> !((TableState) table).mappingBlobs.isEmpty())
+                .forEach(table -> setExtension(new Change.SetExtension(
+                        table.getId(), Extension.TABLE_UNRECORDED_IMPORTS, ByteString.copyFrom(new byte[] {1}))));
     }
 
     void setExtension(Change.SetExtension change) {

@@ -191,6 +191,9 @@ public final class MetadataEditor {
     }
 
     private void startEpoch(Operation.StartEpoch start) {
+        if (state.lineage.epochs().isEmpty()) {
+            new ExtensionEditor(state).markUnrecordedImports();
+        }
         long firstOpenWriteId = state.openWrites.isEmpty() ? state.nextWriteId : state.openWrites.firstKey();
         state.lineage = state.lineage.appendEpoch(
                 start.epochId(), start.forced(), state.version, firstOpenWriteId, state.nextWriteId);

@@ -6,6 +6,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Extensions;
 import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.FileIds;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.Manifest;
@@ -331,6 +332,12 @@ public final class MetadataState implements MetadataSnapshot {
     @Override
     public ImportedFiles getImportedFiles(int tableId) {
         return importedFiles.getOrDefault(tableId, ImportedFiles.EMPTY);
+    }
+
+    @Override
+    public boolean isInitialLevelFile(long fileId) {
+        return lineage.epochs().isEmpty()
+                || FileIds.getWriteId(fileId) < lineage.epochs().getFirst().firstWriteId();
     }
 
     @Override

@@ -42,14 +42,10 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
         }
     }
 
-    /** Like checkInputNames, except that a column that no table can hold causes a warning. */
-    public void checkSchema(FileSchema schema, Collection<FileColumn.Supported> matchedColumns) {
+    /** Like checkInputNames, for the columns of a Parquet file. */
+    public void checkSchema(FileSchema schema, Collection<? extends FileColumn> matchedColumns) {
         for (FileColumn column : schema.columns()) {
-            if (column instanceof FileColumn.Unsupported(String name, String description)) {
-                if (!isExcluded(name)) {
-                    warningSink.accept("column \"%s\" is %s, and is not loaded".formatted(name, description));
-                }
-            } else if (!matchedColumns.contains(column)) {
+            if (!matchedColumns.contains(column)) {
                 checkUnmatchedName(column.name());
             }
         }

@@ -81,7 +81,8 @@ public final class ColumnMatcher {
                 throw new NyalaException(
                                 SqlState.FEATURE_NOT_SUPPORTED,
                                 "column \"" + name + "\" is " + description + ", which is not supported")
-                        .withHint("A table without this column can load the rest of the file.");
+                        .withHint(
+                                "A table without this column loads the rest of the file with --exclude-column or EXCLUDE_COLUMNS.");
         };
     }
 

@@ -32,9 +32,9 @@ import io.nyala.storage.write.WriteLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,8 +49,6 @@ import java.util.stream.IntStream;
 public final class ImportServer {
     private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
 
-    private static final int TAIL_BYTES = 16 << 10;
-
     private record InspectionKey(Inode inode, WriteLayout layout, List<String> excludedNames) {}
 
     @FunctionalInterface
@@ -59,6 +57,7 @@ public final class ImportServer {
     }
 
     private final Path importDirectory;
+    private final Path checksumDirectory;
     private final Peers peers;
     private final ReplicaDirectory directory;
     private final ReplicaCopier copier;
@@ -76,13 +75,16 @@ public final class ImportServer {
             .executor(Runnable::run)
             .build();
 
+    /** @param checksumDirectory holds a file of SourceChecksums per tree */
     public ImportServer(
             Path importDirectory,
+            Path checksumDirectory,
             Peers peers,
             ReplicaDirectory directory,
             ReplicaCopier copier,
             MovedSources movedSources,
             Executor fileExecutor) {
+        this.checksumDirectory = checksumDirectory;
         this.copier = copier;
         this.movedSources = movedSources;
         this.importDirectory = importDirectory;
@@ -122,16 +124,16 @@ public final class ImportServer {
             if (!root.startsWith(base)) {
                 throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "it leads out of the import directory");
             }
-            List<String> warnings = new ArrayList<>();
+
             Function<SourceFile, String> pathFormatter = file ->
                     Path.of(relativePath).resolve(root.relativize(file.path())).toString();
-            Set<String> selectedPaths = new HashSet<>(request.getSelectedPathsList());
-            List<SourceFile> files =
-                    Futures.awaitResult(CompletableFuture.supplyAsync(() -> listTree(root, warnings), fileExecutor))
-                            .stream()
-                            .filter(file ->
-                                    selectedPaths.isEmpty() || selectedPaths.contains(pathFormatter.apply(file)))
-                            .toList();
+            List<SourceFile> files = Futures.awaitResult(
+                    CompletableFuture.supplyAsync(() -> listTree(root, request.getSkipsHiddenFiles()), fileExecutor));
+            SourceChecksums sourceChecksums = new SourceChecksums(Clock.systemUTC());
+            Path cacheFile = checksumDirectory.resolve(SourceChecksums.getCacheFileName(relativePath));
+            if (request.getSavesChecksums()) {
+                sourceChecksums.loadChecksums(cacheFile);
+            }
             ImportEntry[] entries = new ImportEntry[files.size()];
             runInParallel(
                     files,
@@ -142,16 +144,19 @@ public final class ImportServer {
                             .setChecksum(
                                     request.getSkipsChecksums()
                                             ? 0
-                                            : getChecksums(file.path(), new Inode(file.attributes()))
-                                                    .fileChecksum())
-                            .setTailChecksum(computeTailChecksum(file.path()))
+                                            : sourceChecksums.getChecksum(
+                                                    file.path(),
+                                                    path -> computeChecksums(path, new Inode(file.attributes()))
+                                                            .fileChecksum()))
                             .build());
+            if (request.getSavesChecksums()) {
+                sourceChecksums.saveChecksums(cacheFile);
+            }
             return ListImportResponse.newBuilder()
                     .setPathExists(true)
                     .addAllEntries(List.of(entries))
                     .addAllFooters(
                             request.getIncludesFooters() ? sampleFooters(files, pathFormatter, client) : List.of())
-                    .addAllWarnings(warnings)
                     .build();
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(relativePath, e);
@@ -178,18 +183,9 @@ public final class ImportServer {
         return footers;
     }
 
-    /** The end of a Parquet footer has the sizes, offsets and bounds of the last columns, so it changes with the rows. */
-    private static int computeTailChecksum(Path path) throws IOException {
-        try (ChannelInput input = new ChannelInput(path)) {
-            byte[] tail = new byte[(int) Math.min(TAIL_BYTES, input.getSizeBytes())];
-            input.readBytes(input.getSizeBytes() - tail.length, tail, tail.length);
-            return BlockChecksums.computeChecksum(tail, 0, tail.length);
-        }
-    }
-
-    private static List<SourceFile> listTree(Path root, List<String> warnings) {
+    private static List<SourceFile> listTree(Path root, boolean skipsHiddenFiles) {
         try {
-            return SourceTree.listFiles(root, Set.of(), warnings::add);
+            return SourceTree.listFiles(root, Set.of(), skipsHiddenFiles);
         } catch (IOException e) {
             throw new NyalaException(SqlState.IO_ERROR, e.toString(), e);
         }
@@ -288,12 +284,14 @@ public final class ImportServer {
 
     private BlockChecksums getChecksums(Path path, Inode inode) throws IOException {
         BlockChecksums value = checksums.getIfPresent(inode);
-        if (value == null) {
-            // Before the link, which dirties the inode, this costs no journal commit for a file that is on the disk.
-            directory.syncFile(path);
-            value = ChecksumFiles.computeChecksums(path);
-            checksums.put(inode, value);
-        }
+        return value == null ? computeChecksums(path, inode) : value;
+    }
+
+    private BlockChecksums computeChecksums(Path path, Inode inode) throws IOException {
+        // Before the link, which dirties the inode, this costs no journal commit for a file that is on the disk.
+        directory.syncFile(path);
+        BlockChecksums value = ChecksumFiles.computeChecksums(path);
+        checksums.put(inode, value);
         return value;
     }
 

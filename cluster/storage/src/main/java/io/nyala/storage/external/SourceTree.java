@@ -13,28 +13,29 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.StreamSupport;
 
 /** Lists the data files of a directory tree, or a single file. */
 public final class SourceTree {
     public static final int MAX_FILE_COUNT = 1_000_000;
 
-    /** What Hadoop, Spark, Dask and macOS leave beside data files. */
+    /** What Hadoop, Spark, Dask, macOS and MovedSources leave beside data files. */
     private static final Pattern MARKER_NAME = Pattern.compile(
-            "_SUCCESS|_(common_)?metadata|_temporary|_(started|committed)_.*|\\..*\\.crc|\\.DS_Store|\\._.*");
+            "_SUCCESS|_(common_)?metadata|_temporary|_(started|committed)_.*|\\..*\\.crc|\\.DS_Store|\\._.*|\\.moving-.*");
 
     public record SourceFile(Path path, BasicFileAttributes attributes) {}
 
     private SourceTree() {}
 
     /**
-     * Returns the files in path order, without those whose names start with a dot or an underscore.
+     * Returns the files in path order, without markers. A file is hidden if its name, or that of one of its directories,
+     * starts with a dot or an underscore. Writers use such names for unfinished files, so none is returned.
      *
      * @param options without FOLLOW_LINKS a symbolic link is an error
-     * @param warningSink is told of each skipped file or directory that may hold data
+     * @param skipsHiddenFiles if false, a hidden file that is not empty is an error
      */
-    public static List<SourceFile> listFiles(Path root, Set<FileVisitOption> options, Consumer<String> warningSink)
+    public static List<SourceFile> listFiles(Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles)
             throws IOException {
         TableFormats.checkAncestors(root);
         List<SourceFile> files = new ArrayList<>();
@@ -51,19 +52,25 @@ public final class SourceTree {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if (acceptPath(file)) {
-                    checkFile(root.relativize(file), attributes, files.size());
+                if (!acceptPath(file)) {
+                    return FileVisitResult.CONTINUE;
+                }
+                Path relativePath = root.relativize(file);
+                if (StreamSupport.stream(relativePath.spliterator(), false).noneMatch(SourceTree::isHiddenName)) {
+                    checkFile(relativePath, attributes, files.size());
                     files.add(new SourceFile(file, attributes));
+                } else if (attributes.size() > 0) {
+                    throw createHiddenFileError(relativePath);
                 }
                 return FileVisitResult.CONTINUE;
             }
 
             private boolean acceptPath(Path path) throws IOException {
-                if (isHidden(root, path)) {
-                    if (!MARKER_NAME.matcher(path.getFileName().toString()).matches()) {
-                        warningSink.accept("\"%s\" is skipped, because its name starts with a dot or an underscore"
-                                .formatted(root.relativize(path)));
-                    }
+                Path name = path.getFileName();
+                if (!path.equals(root)
+                        && isHiddenName(name)
+                        && (skipsHiddenFiles
+                                || MARKER_NAME.matcher(name.toString()).matches())) {
                     return false;
                 } else if (options.contains(FileVisitOption.FOLLOW_LINKS)
                         && Files.isSymbolicLink(path)
@@ -91,8 +98,17 @@ public final class SourceTree {
         }
     }
 
-    private static boolean isHidden(Path root, Path path) {
-        String name = String.valueOf(path.getFileName());
-        return !path.equals(root) && (name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+    private static NyalaException createHiddenFileError(Path relativePath) {
+        return new NyalaException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "\"%s\" may hold rows, but a name in its path starts with a dot or an underscore"
+                                .formatted(relativePath))
+                .withHint(
+                        "Rename it to load it. To leave it out, add --skip-hidden-files or the option SKIP_HIDDEN_FILES.");
+    }
+
+    private static boolean isHiddenName(Path fileName) {
+        String name = fileName.toString();
+        return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
     }
 }

@@ -83,6 +83,10 @@ public final class TableImport {
         String path = listing.path();
         ColumnCoverage coverage = options.coverage();
         List<Candidate> candidates = mergeListings(listing.responsesByWorker());
+        if (options.isRecordOnly()) {
+            return recordSources(
+                    new Change.AddFiles(table.getId(), List.of(), WriteStatistics.EMPTY), candidates, false);
+        }
         List<Map<Column, Object>> pathValues = candidates.stream()
                 .map(candidate -> parsePathValues(path, candidate.entry.getPath(), coverage))
                 .toList();
@@ -123,14 +127,21 @@ public final class TableImport {
         Change.AddFiles addition = new Change.AddFiles(table.getId(), replicatedFiles, statistics);
         boolean isNewOnly = options.skippedFiles() != null;
         // No later listing finds a source that was taken from every worker.
-        if (candidates.isEmpty() || (options.isMove() && !isNewOnly && !listing.hasSkippedWorker())) {
+        if (options.isMove() && !isNewOnly && !listing.hasSkippedWorker()) {
             return new ImportResult(addition, null);
         }
+        return recordSources(addition, candidates, isNewOnly);
+    }
+
+    private ImportResult recordSources(Change.AddFiles addition, List<Candidate> candidates, boolean isNewOnly) {
         List<ImportedFiles.Entry> sources = candidates.stream()
                 .map(candidate -> TreeListing.identifyFile(candidate.entry))
                 .toList();
         return new ImportResult(
-                addition, new Change.RecordImport(table.getId(), ImportedFiles.encodeEntries(sources), isNewOnly));
+                addition,
+                sources.isEmpty()
+                        ? null
+                        : new Change.RecordImport(table.getId(), ImportedFiles.encodeEntries(sources), isNewOnly));
     }
 
     private void takeSources(String path, Map<String, ListImportResponse> listings) {

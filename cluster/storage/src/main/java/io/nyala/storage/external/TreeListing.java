@@ -48,7 +48,11 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
             if (options.skipsStoppedWorkers() && worker.state() == WorkerState.DEAD) {
                 skippedNames.add(worker.name());
             } else {
-                requests.put(worker.name(), request.setPath(path).build());
+                requests.put(
+                        worker.name(),
+                        request.setPath(path)
+                                .setSkipsHiddenFiles(options.skipsHiddenFiles())
+                                .build());
             }
         }
         TreeListing listing = new TreeListing(path, requestListings(peers, requests), !skippedNames.isEmpty());
@@ -58,10 +62,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
                     .accept("files that only the stopped workers " + skippedNames
                             + " have are not imported; run IMPORT NEW FILES when they are back");
         }
-        listing.responsesByWorker
-                .values()
-                .forEach(response ->
-                        response.getWarningsList().forEach(options.coverage().warningSink()));
+
         boolean pathExists = listing.responsesByWorker.values().stream().anyMatch(ListImportResponse::getPathExists);
         if (listing.streamEntries().findAny().isEmpty() && !(pathExists && options.skippedFiles() != null)) {
             throw new NyalaException(
@@ -72,12 +73,12 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         return listing;
     }
 
-    /** Lists, with their checksums, the files that an import with options adds. Files that it skips are not read. */
+    /** Lists, with their checksums, the files that an import with options adds. */
     static TreeListing listImportedFiles(Peers peers, ImportOptions options) {
         ImportedFiles skippedFiles = options.skippedFiles();
         TreeListing listing =
-                listTree(peers, options, ListImportRequest.newBuilder().setSkipsChecksums(skippedFiles != null));
-        return skippedFiles == null ? listing : listing.selectNewFiles(peers, skippedFiles, options.isMove());
+                listTree(peers, options, ListImportRequest.newBuilder().setSavesChecksums(skippedFiles != null));
+        return skippedFiles == null ? listing : listing.selectNewFiles(skippedFiles, options.isMove());
     }
 
     /** Reads only the footers of the files. */
@@ -104,8 +105,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
 
     static ImportedFiles.Entry identifyFile(ImportEntry entry) {
         return ImportedFiles.Entry.of(
-                entry.getPath(),
-                entry.getSizeBytes() << Integer.SIZE | Integer.toUnsignedLong(entry.getTailChecksum()));
+                entry.getPath(), entry.getSizeBytes() << Integer.SIZE | Integer.toUnsignedLong(entry.getChecksum()));
     }
 
     /** Returns a file once for each worker that has it. */
@@ -114,7 +114,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     }
 
     /** @param isMove whether sources leave the tree, so that other content at a known path is a new file */
-    private TreeListing selectNewFiles(Peers peers, ImportedFiles importedFiles, boolean isMove) {
+    private TreeListing selectNewFiles(ImportedFiles importedFiles, boolean isMove) {
         Set<ImportedFiles.Entry> newEntries =
                 streamEntries().map(TreeListing::identifyFile).collect(Collectors.toCollection(HashSet::new));
         LongSet knownPathHashes = new LongOpenHashSet();
@@ -122,26 +122,20 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
             newEntries.remove(entry);
             knownPathHashes.add(entry.pathHash());
         });
-        Map<String, ListImportRequest> requests = new TreeMap<>();
+        Map<String, ListImportResponse> responses = new TreeMap<>();
         responsesByWorker.forEach((workerName, response) -> {
-            ListImportRequest.Builder request = ListImportRequest.newBuilder().setPath(path);
+            ListImportResponse.Builder selection = ListImportResponse.newBuilder();
             for (ImportEntry file : response.getEntriesList()) {
                 ImportedFiles.Entry entry = identifyFile(file);
                 if (newEntries.contains(entry)) {
                     if (!isMove && knownPathHashes.contains(entry.pathHash())) {
                         throw createChangedError(file.getPath(), workerName);
                     }
-                    request.addSelectedPaths(file.getPath());
+                    selection.addEntries(file);
                 }
             }
-            if (request.getSelectedPathsCount() > 0) {
-                requests.put(workerName, request.build());
-            }
+            responses.put(workerName, selection.build());
         });
-        Map<String, ListImportResponse> responses = new TreeMap<>(requestListings(peers, requests));
-        responsesByWorker
-                .keySet()
-                .forEach(name -> responses.putIfAbsent(name, ListImportResponse.getDefaultInstance()));
         return new TreeListing(path, responses, hasSkippedWorker);
     }
 

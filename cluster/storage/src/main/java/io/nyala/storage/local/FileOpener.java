@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Opens data files for verified reading, and caches their footers and block checksums. Thread-safe. */
@@ -35,6 +36,17 @@ public final class FileOpener {
             .weigher((FileIdentity _, CachedMetadata metadata) -> metadata.getRetainedBytes())
             .executor(Runnable::run)
             .build();
+
+    private final LongPredicate hasVerifiedBloomFilters;
+
+    public FileOpener() {
+        this(_ -> true);
+    }
+
+    /** @param hasVerifiedBloomFilters tests a file id; the Bloom filters of a file that fails are ignored */
+    public FileOpener(LongPredicate hasVerifiedBloomFilters) {
+        this.hasVerifiedBloomFilters = hasVerifiedBloomFilters;
+    }
 
     /** @param failureHandler receives each sign of a bad copy, now or in a later read, and returns what to throw */
     public OpenFile openFile(Path path, FileIdentity file, Function<IOException, NyalaException> failureHandler) {
@@ -114,7 +126,7 @@ public final class FileOpener {
     }
 
     private OpenFile readFooter(FileIdentity file, ParquetInput input, BlockChecksums checksums) {
-        ParquetFooter footer = FooterParser.readFooter(input);
+        ParquetFooter footer = FooterParser.readFooter(input, hasVerifiedBloomFilters.test(file.fileId()));
         cache.put(file, new CachedMetadata(footer, checksums));
         return new OpenFile(input, footer);
     }

@@ -47,6 +47,7 @@ public final class Maintenance {
     private final ReplicaAuditor auditor;
     private final ReplicaSetMover mover;
     private final FileDeleter deleter;
+    private final LinkedReplicaCopier linkCopier;
     private final LongAdder mergedFileCount = new LongAdder();
 
     /** @param executor starts a thread per task; shutting it down ends the loops */
@@ -65,6 +66,7 @@ public final class Maintenance {
         this.peers = peers;
         this.directory = directory;
         this.executor = executor;
+        linkCopier = new LinkedReplicaCopier(peers, directory, copier);
         restorer = new ReplicaRestorer(peers, copier, suspects);
         auditor = new ReplicaAuditor(peers, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
         mover = new ReplicaSetMover(peers, copier, config.repairDelay(), MonotonicClock.SYSTEM);
@@ -88,6 +90,7 @@ public final class Maintenance {
             reports.markDiskChecked();
         });
         startLoop("inventory", Duration.ZERO, INVENTORY_INTERVAL, auditor::takeInventory);
+        startLoop("copying of linked replicas", Duration.ZERO, INVENTORY_INTERVAL, linkCopier::copyLinkedReplicas);
         startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
         startPolling("repair", mover::moveReplicaSets);

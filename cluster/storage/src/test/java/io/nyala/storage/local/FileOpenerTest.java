@@ -75,6 +75,16 @@ class FileOpenerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exposesOnlyVerifiedBloomFilters(boolean isVerified) throws IOException {
+        try (OpenFile file =
+                new FileOpener(_ -> isVerified).openFile(getPath(), writeFile(3000), NyalaException::from)) {
+            assertThat(file.footer().rowGroups().getFirst().chunks().getFirst().bloomFilter() != null)
+                    .isEqualTo(isVerified);
+        }
+    }
+
     private OpenFile openFile(FileIdentity identity) {
         return Futures.awaitResult(opener.openNonblocking(getPath(), identity, NyalaException::from));
     }

@@ -32,11 +32,13 @@ public final class FooterParser {
     private final FileMetaData metadata;
     private final FileSchema schema;
     private final long dataEnd;
+    private final boolean usesBloomFilters;
 
     /** Whether each chunk's column has signed integers or floats, for which the deprecated bounds are right. */
     private final boolean[] hasSignedOrder;
 
-    private FooterParser(FileMetaData metadata, long dataEnd) {
+    private FooterParser(FileMetaData metadata, long dataEnd, boolean usesBloomFilters) {
+        this.usesBloomFilters = usesBloomFilters;
         this.metadata = metadata;
         this.dataEnd = dataEnd;
         schema = SCHEMAS.intern(SchemaParser.parseSchema(metadata.getSchema(), readKeyValues(metadata)));
@@ -54,6 +56,10 @@ public final class FooterParser {
     }
 
     public static ParquetFooter readFooter(ParquetInput input) {
+        return readFooter(input, true);
+    }
+
+    public static ParquetFooter readFooter(ParquetInput input, boolean usesBloomFilters) {
         long tailPosition = input.getSizeBytes() - TAIL_BYTES;
         checkFormat(tailPosition >= Integer.BYTES, "it is shorter than the smallest Parquet file");
         ByteWindow window = new ByteWindow();
@@ -71,7 +77,7 @@ public final class FooterParser {
         FileMetaData metadata = new FileMetaData();
         ThriftReader.parseStructure(metadata, window.getBytes(), window.getIndex(position), length);
         checkUnencrypted(metadata.isSetEncryption_algorithm());
-        return new FooterParser(metadata, position).createFooter();
+        return new FooterParser(metadata, position, usesBloomFilters).createFooter();
     }
 
     private static void checkUnencrypted(boolean isEncrypted) {
@@ -150,7 +156,7 @@ public final class FooterParser {
                 hasIndex ? chunk.getColumn_index_length() : 0,
                 chunk.getOffset_index_offset(),
                 chunk.getOffset_index_length(),
-                isInFile(column.getBloom_filter_offset(), 1)
+                usesBloomFilters && isInFile(column.getBloom_filter_offset(), 1)
                         ? new BloomFilterLocation(column.getBloom_filter_offset())
                         : null);
     }

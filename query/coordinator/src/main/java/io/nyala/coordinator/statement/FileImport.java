@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement;
 
+import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
@@ -7,6 +8,8 @@ import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Extension;
 import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.NewFile;
 import io.nyala.metadata.TableMetadata;
@@ -20,11 +23,17 @@ import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.vector.DataType;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Imports a tree of the workers' import directories. */
 final class FileImport {
     private static final String SKIP_STOPPED_WORKERS = "skip_stopped_workers";
+    private static final String SKIP_HIDDEN_FILES = "skip_hidden_files";
+    private static final String RECORD_ONLY = "record_only";
+    private static final String ALL_RECORDED = "all_recorded";
+    private static final Set<String> OPTION_NAMES =
+            Set.of(ColumnCoverage.OPTION_NAME, SKIP_STOPPED_WORKERS, SKIP_HIDDEN_FILES, RECORD_ONLY, ALL_RECORDED);
 
     private final StatementContext context;
     private final AlterAction.ImportFiles action;
@@ -36,9 +45,12 @@ final class FileImport {
         // The import directory is shared by all tables, so owning one table must not give access to it.
         context.getScope().catalog().checkSuperuser("import files");
         for (String name : action.options().keySet()) {
-            if (!name.equals(ColumnCoverage.OPTION_NAME) && !name.equals(SKIP_STOPPED_WORKERS)) {
+            if (!OPTION_NAMES.contains(name)) {
                 throw new NyalaException(SqlState.SYNTAX_ERROR, "option \"" + name + "\" not recognized");
             }
+        }
+        if (action.isMove() && getBooleanOption(RECORD_ONLY, false)) {
+            throw new NyalaException(SqlState.SYNTAX_ERROR, "option RECORD_ONLY cannot be combined with MOVE");
         }
     }
 
@@ -58,6 +70,7 @@ final class FileImport {
     }
 
     void importFiles(TableMetadata table) {
+        checkImportsAreRecorded(table);
         ImportOptions options = createOptions(
                 action.isNewOnly() ? context.getScope().getSnapshot().getImportedFiles(table.getId()) : null);
         long writeId = context.getSession().getCatalogCalls().beginWrite();
@@ -81,15 +94,38 @@ final class FileImport {
                         "imported %d files with %d rows".formatted(rowCount == 0 ? 0 : files.size(), rowCount)));
     }
 
+    private void checkImportsAreRecorded(TableMetadata table) {
+        if (table.getExtensions().getValue(Extension.TABLE_UNRECORDED_IMPORTS).isEmpty()) {
+            return;
+        }
+        if (getBooleanOption(ALL_RECORDED, false)) {
+            context.addChange(
+                    new Change.SetExtension(table.getId(), Extension.TABLE_UNRECORDED_IMPORTS, ByteString.EMPTY));
+        } else if (action.isNewOnly() && !getBooleanOption(RECORD_ONLY, false)) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "cannot tell which files are new: table \"%s\" was filled by a release that did not record imports"
+                                    .formatted(table.getName()))
+                    .withHint(
+                            "Run IMPORT FILES FROM 'path' (RECORD_ONLY) for each path that was imported before the upgrade, if any. "
+                                    + "Then repeat this statement once with the option ALL_RECORDED.");
+        }
+    }
+
+    private boolean getBooleanOption(String name, boolean defaultValue) {
+        String text = action.options().get(name);
+        return text == null ? defaultValue : (Boolean) ExactText.parseValue(DataType.BOOLEAN, text);
+    }
+
     private ImportOptions createOptions(@Nullable ImportedFiles skippedFiles) {
-        String skipsStoppedWorkers =
-                action.options().getOrDefault(SKIP_STOPPED_WORKERS, Boolean.toString(action.isNewOnly()));
         return new ImportOptions(
                 action.path(),
                 action.isMove(),
                 ColumnCoverage.parseOption(action.options().get(ColumnCoverage.OPTION_NAME), warnings::addWarning),
                 skippedFiles,
-                (Boolean) ExactText.parseValue(DataType.BOOLEAN, skipsStoppedWorkers));
+                getBooleanOption(SKIP_STOPPED_WORKERS, action.isNewOnly()),
+                getBooleanOption(SKIP_HIDDEN_FILES, false),
+                getBooleanOption(RECORD_ONLY, false));
     }
 
     private FileStore getFileStore() {

@@ -39,13 +39,13 @@ record InputFile(
     private static final Pattern OTHER_FORMAT = Pattern.compile(
             "(?i)(\\.(7z|arrow|avro|bz2|feather|jsonl?|ndjson|ods|orc|tar|tgz|xls[bmx]?|xz|zip))(\\.gz|\\.zst)?$");
 
-    static List<InputFile> listFiles(Path root, Warnings warnings) throws IOException {
+    static List<InputFile> listFiles(Path root, boolean skipsHiddenFiles) throws IOException {
         if (!Files.exists(root)) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + root + "\" does not exist");
         }
         List<InputFile> files = new ArrayList<>();
         for (SourceTree.SourceFile file :
-                SourceTree.listFiles(root, Set.of(FileVisitOption.FOLLOW_LINKS), warnings::printWarning)) {
+                SourceTree.listFiles(root, Set.of(FileVisitOption.FOLLOW_LINKS), skipsHiddenFiles)) {
             String name = StreamSupport.stream(file.path().normalize().spliterator(), false)
                     .map(Path::toString)
                     .collect(Collectors.joining("/", root.isAbsolute() ? "/" : "", ""));

@@ -81,6 +81,12 @@ public final class LoadCommand implements Callable<Integer> {
                     "Converts values as INSERT does, instead of refusing those that a column cannot hold exactly.")
     private boolean allowsRounding;
 
+    @Option(
+            names = "--skip-hidden-files",
+            description =
+                    "Leaves out the files and directories whose names start with . or _, instead of refusing them.")
+    private boolean skipsHiddenFiles;
+
     @Option(names = "--label", paramLabel = "LABEL", description = "Makes a repeated load with this label a no-op.")
     private String label = "";
 
@@ -106,7 +112,7 @@ public final class LoadCommand implements Callable<Integer> {
         PrintWriter errorOutput = spec.commandLine().getErr();
         Warnings warnings = new Warnings(errorOutput);
         String sqlName = quoteTableName(tableName);
-        List<InputFile> files = InputFile.listFiles(root, warnings);
+        List<InputFile> files = InputFile.listFiles(root, skipsHiddenFiles);
         ColumnCoverage coverage = new ColumnCoverage(excludedNames, warnings::printWarning);
         try (Connection connection = connectionOptions.openConnection("nyala load");
                 Statement statement = connection.createStatement()) {

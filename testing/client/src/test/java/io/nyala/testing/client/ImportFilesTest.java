@@ -11,11 +11,13 @@ import io.nyala.vector.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,6 +130,23 @@ class ImportFilesTest extends ClientTestBase {
         assertFails(importNew, "55000").hasMessageContaining("has changed since it was imported");
         execute(importNew + " MOVE", importNew + " MOVE");
         assertThat(query("SELECT id FROM readings ORDER BY id")).containsExactly("2", "3", "4");
+    }
+
+    @Test
+    void importNewFilesDetectsARewriteWithTheSameSizeFooterAndModificationTime() throws Exception {
+        String importNew = "ALTER TABLE readings IMPORT NEW FILES FROM '" + schemaName + "/t'";
+        Path source = writeFile(
+                getPath(0, "t/day=2026-01-01/site=a/0.parquet"),
+                "id",
+                List.of(DataType.BIGINT),
+                new Random(1).longs(20_000).mapToObj(id -> createRow(id)).toArray(Object[][]::new));
+        execute(importNew, importNew);
+
+        FileTime modifiedTime = Files.getLastModifiedTime(source);
+        byte[] content = Files.readAllBytes(source);
+        content[1000] ^= 1;
+        Files.setLastModifiedTime(Files.write(source, content), modifiedTime);
+        assertFails(importNew, "55000").hasMessageContaining("has changed since it was imported");
     }
 
     @Test

@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,7 +137,7 @@ class LoadExactnessTest extends LoadTestBase {
                 "deviceId,extra",
                 List.of(DataType.BIGINT, DataType.BIGINT),
                 createRow(1L, 2L));
-        Files.writeString(getImportPath("tree/_late.csv"), "device_id\n9\n");
+
         String importSql = "ALTER TABLE t IMPORT FILES FROM '" + schemaName + "/tree'";
         assertLoadFails(getImportPath("tree"), "column \"site\" is not in the table");
         assertLoadFails(writeText("a.csv", "device_id,extra\n1,2\n"), "column \"extra\" is not in the table");
@@ -146,13 +145,30 @@ class LoadExactnessTest extends LoadTestBase {
         assertFails(importSql + " (EXCLUDE_COLUMNS (site))", "42703").hasMessageContaining("\"extra\"");
         assertThatThrownBy(() -> copyParquet(file, "")).hasMessageContaining("\"extra\"");
 
-        assertThat(assertLoadSucceeds(getImportPath("tree"), "--exclude-column", "site,extra"))
-                .contains("\"_late.csv\" is skipped");
+        assertLoadSucceeds(getImportPath("tree"), "--exclude-column", "site,extra");
         copyParquet(file, ", EXCLUDE_COLUMNS (extra)");
-        try (Statement statement = connection.createStatement()) {
-            statement.execute(importSql + " (EXCLUDE_COLUMNS *)");
-            assertThat(statement.getWarnings().getMessage()).contains("\"_late.csv\" is skipped");
-        }
+        execute(importSql + " (EXCLUDE_COLUMNS *)");
+        assertThat(query("SELECT * FROM t")).containsExactly("1", "1", "1");
+    }
+
+    @Test
+    void refusesHiddenFilesThatMayHoldRows() throws Exception {
+        execute("CREATE TABLE t (id bigint)");
+        writeFile(getImportPath("tree/0.parquet"), "id", List.of(DataType.BIGINT), createRow(1L));
+        writeFile(getImportPath("tree/_late/0.parquet"), "id", List.of(DataType.BIGINT), createRow(2L));
+        Files.writeString(getImportPath("tree/_SUCCESS"), "{}");
+        Files.writeString(getImportPath("tree/.0.parquet.crc"), "crc");
+        Files.writeString(getImportPath("tree/.gitkeep"), "");
+        String importSql = "ALTER TABLE t IMPORT FILES FROM '" + schemaName + "/tree'";
+        assertLoadFails(getImportPath("tree"), "\"_late/0.parquet\" may hold rows");
+        assertFails(importSql, "55000")
+                .hasMessageContaining("_late/0.parquet")
+                .hasMessageContaining("SKIP_HIDDEN_FILES");
+
+        assertLoadSucceeds(getImportPath("tree"), "--skip-hidden-files");
+        execute(importSql + " (SKIP_HIDDEN_FILES)");
+        Files.delete(getImportPath("tree/_late/0.parquet"));
+        execute(importSql);
         assertThat(query("SELECT * FROM t")).containsExactly("1", "1", "1");
     }
 

@@ -10,7 +10,12 @@ import io.nyala.cli.cluster.NodeSpec;
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.FileTrees;
 import io.nyala.common.PortReservation;
+import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
+import io.nyala.vector.Batch;
+import io.nyala.vector.DataType;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -61,10 +66,14 @@ class ReleasedDataTest {
             throws IOException, SQLException {
         extractArchive(archive, root);
         deleteOtherMetadata(root, source);
+        List<Path> linkedReplicas = source == MetadataSource.ALL_NODES ? linkReplicas(root) : List.of();
         try (LocalCluster cluster = startOnFreePorts(root)) {
             try (Connection connection = cluster.openConnection(0)) {
                 LocalCluster.executeSql(connection, "SET TIME ZONE 'UTC'");
                 checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+            }
+            if (source == MetadataSource.ALL_NODES) {
+                waitUntilEachFileHasACopy(cluster, linkedReplicas);
             }
             try (Connection kim = DriverManager.getConnection(cluster.getJdbcUrl(1), "kim", "password of kim")) {
                 assertThat(formatRows(kim, "SELECT count(*) FROM freight.heavy"))
@@ -79,10 +88,58 @@ class ReleasedDataTest {
             cluster.executeSql(1, "ALTER TABLE freight.shipments RENAME TO parcels");
             assertThat(cluster.executeSql(2, "SELECT count(weight_kg) FROM freight.heavy"))
                     .containsExactly(List.of("5"));
+
+            checkImportOfNewFiles(cluster);
             assertThat(cluster.readLog("catalog-1").contains("recovering from that worker"))
                     .as("whether the catalog needed the workers, as it would if its log had replayed differently")
                     .isEqualTo(source == MetadataSource.WORKERS);
         }
+    }
+
+    /** Gives every replica a second hard link, as the import of a tree that all workers had did. */
+    private static List<Path> linkReplicas(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root.resolve("data"))) {
+            List<Path> replicas =
+                    paths.filter(path -> path.toString().endsWith(".parquet")).toList();
+            for (int index = 0; index < replicas.size(); index++) {
+                Files.createLink(root.resolve("source-" + index), replicas.get(index));
+            }
+            return replicas;
+        }
+    }
+
+    private static void waitUntilEachFileHasACopy(LocalCluster cluster, List<Path> replicas) throws SQLException {
+        for (List<String> row : cluster.executeSql(0, "SELECT file_id FROM system.files")) {
+            String fileName = ReplicaDirectory.getFileName(Long.parseLong(row.getFirst()));
+            Await.waitUntil("a replica of " + fileName + " is a copy", () -> {
+                for (Path replica : replicas) {
+                    if (replica.endsWith(fileName)
+                            && Files.getAttribute(replica, "unix:nlink").equals(1)) {
+                        return true;
+                    }
+                }
+                return false;
+            });
+        }
+    }
+
+    private static void checkImportOfNewFiles(LocalCluster cluster) throws IOException, SQLException {
+        String importNew = "ALTER TABLE readings IMPORT NEW FILES FROM 'readings'";
+        for (String day : List.of("2026-03-01", "2026-03-02")) {
+            Path directory = Files.createDirectories(
+                    cluster.getImportDirectory("worker-1").resolve("readings/day=" + day));
+            try (BatchFileWriter writer = new BatchFileWriter(
+                    directory.resolve("part.parquet"), List.of("sensor"), List.of(DataType.INTEGER))) {
+                writer.writeBatch(Batch.fromRows(List.of(DataType.INTEGER), List.of(List.of(1L))));
+                writer.finishFile();
+            }
+        }
+        assertThatThrownBy(() -> cluster.executeSql(0, importNew)).hasMessageContaining("did not record imports");
+        cluster.executeSql(0, "ALTER TABLE readings IMPORT FILES FROM 'readings/day=2026-03-01' (RECORD_ONLY)");
+        cluster.executeSql(0, importNew + " (ALL_RECORDED)");
+        cluster.executeSql(1, importNew);
+        assertThat(cluster.executeSql(2, "SELECT count(*) FROM readings GROUP BY day ORDER BY day"))
+                .containsExactly(List.of("3"), List.of("1"));
     }
 
     /** Each query in answers is followed by its rows. */

@@ -1,0 +1,101 @@
+package io.nyala.storage.external;
+
+import io.nyala.metadata.codec.BlobId;
+import io.nyala.storage.local.BlockChecksums;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The checksums of one tree's files by inode and change time, so that a listing reads only the files that may have changed
+ * since the previous one. Unlike the modification time, no program can set the change time. Thread-safe.
+ */
+final class SourceChecksums {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceChecksums.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** A second write within the resolution of the file system's clock leaves the change time as it is. */
+    private static final Duration TIMESTAMP_RESOLUTION = Duration.ofSeconds(2);
+
+    @FunctionalInterface
+    interface ChecksumFunction {
+        int computeChecksum(Path source) throws IOException;
+    }
+
+    private final InstantSource clock;
+    private final Long2IntMap previousChecksums = new Long2IntOpenHashMap();
+    private final Map<Long, Integer> checksums = new ConcurrentHashMap<>();
+    private final Set<Long> recentlyChangedKeys = ConcurrentHashMap.newKeySet();
+
+    SourceChecksums(InstantSource clock) {
+        this.clock = clock;
+    }
+
+    static String getCacheFileName(String treePath) {
+        return HexFormat.of().toHexDigits(hashText(treePath));
+    }
+
+    /** Ignores a cacheFile that is missing, damaged or of another format version. */
+    void loadChecksums(Path cacheFile) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(Files.exists(cacheFile) ? Files.readAllBytes(cacheFile) : new byte[0]);
+        int contentLength = buffer.limit() - Integer.BYTES;
+        if (contentLength % ENTRY_BYTES == Integer.BYTES
+                && buffer.getInt() == FORMAT_VERSION
+                && buffer.getInt(contentLength) == BlockChecksums.computeChecksum(buffer.array(), 0, contentLength)) {
+            while (buffer.position() < contentLength) {
+                previousChecksums.put(buffer.getLong(), buffer.getInt());
+            }
+        }
+    }
+
+    int getChecksum(Path source, ChecksumFunction function) throws IOException {
+        Map<String, Object> attributes =
+                new TreeMap<>(Files.readAttributes(source, "unix:dev,ino,size,lastModifiedTime,ctime"));
+        long key = hashText(attributes.toString());
+        FileTime changeTime = (FileTime) Objects.requireNonNull(attributes.get("ctime"));
+        if (changeTime.toInstant().plus(TIMESTAMP_RESOLUTION).isAfter(clock.instant())) {
+            recentlyChangedKeys.add(key);
+        }
+        Integer checksum = checksums.get(key);
+        if (checksum == null) {
+            checksum =
+                    previousChecksums.containsKey(key) ? previousChecksums.get(key) : function.computeChecksum(source);
+            checksums.put(key, checksum);
+        }
+        return checksum;
+    }
+
+    /** Saves the results of getChecksum. The file is only a cache, so it is neither fsynced nor replaced atomically. */
+    void saveChecksums(Path cacheFile) {
+        checksums.keySet().removeAll(recentlyChangedKeys);
+        ByteBuffer buffer = ByteBuffer.allocate(checksums.size() * ENTRY_BYTES + 2 * Integer.BYTES)
+                .putInt(FORMAT_VERSION);
+        checksums.forEach((key, checksum) -> buffer.putLong(key).putInt(checksum));
+        buffer.putInt(BlockChecksums.computeChecksum(buffer.array(), 0, buffer.position()));
+        try {
+            Files.write(cacheFile, buffer.array());
+        } catch (IOException e) {
+            LOG.warn("Could not save the checksums of imported files in {}: {}", cacheFile, e.toString());
+        }
+    }
+
+    private static long hashText(String text) {
+        return BlobId.computeId(StandardCharsets.UTF_8.encode(text)).high();
+    }
+}

@@ -1,0 +1,20 @@
+package io.nyala.storage.external;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FileSchema;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ColumnCoverageTest {
+    @Test
+    void anUnsupportedColumnMustBeExcluded() {
+        FileSchema schema = new FileSchema(List.of(new FileColumn.Unsupported("shape", "of an unknown type")), 1);
+        assertThatThrownBy(() -> ColumnCoverage.parseOption(null, _ -> {}).checkSchema(schema, List.of()))
+                .hasMessageContaining("\"shape\" is not in the table");
+        assertThatCode(() -> ColumnCoverage.parseOption("shape", _ -> {}).checkSchema(schema, List.of()))
+                .doesNotThrowAnyException();
+    }
+}
