@@ -21,7 +21,7 @@ need the abbreviation of each period, which the JDK's database does not hold.
 
 Every abbreviation and every zone name of PostgreSQL 15 with Debian's tzdata 2025b was compared at 731 instants from 1900 to
 2024. The differences that remain are in the data: alias names (`CET`, `WET`, `Iceland`) that the two builds link to
-different regions, Tijuana's revised history, and the abbreviation, not the offset, of Windhoek from 1990 to 1994.
+different regions, and Tijuana's revised history. Joda-Time calls Windhoek's +02 from 1990 to 1994 `WAT`; `ZoneHistory` corrects it.
 
 The first version took all offsets from Joda-Time, and passed that check. The random queries then showed Havana an hour off
 from 1 November 2026: Joda-Time misplaces a recurring transition at midnight on the first of a month. Samples 62 days apart

@@ -83,6 +83,9 @@ public final class CastKernels {
         if (source.kind() == TypeKind.CHAR && target.equals(DataType.TEXT)) {
             return (arguments, _) -> Padding.removeVectorPadding(arguments[0], source);
         }
+        if (source.kind() == TypeKind.INTERNAL_CHAR && target.kind() == TypeKind.CHAR) {
+            return boxedKernel;
+        }
         if (source.kind().isCharacter() && target.equals(DataType.of(TypeKind.CHAR))) {
             return (arguments, _) -> ColumnText.formatVector(source, arguments[0], context);
         }

@@ -37,6 +37,9 @@ public final class ValueCasts {
         if (source.equals(target)) {
             return value;
         }
+        if (source.kind() == TypeKind.INTERNAL_CHAR && target.kind() == TypeKind.CHAR) {
+            InternalChars.checkCharacter((String) value);
+        }
         if (target.kind().isCharacter()) {
             String text;
             if (source.kind() == TypeKind.CHAR && target.kind() != TypeKind.CHAR) {

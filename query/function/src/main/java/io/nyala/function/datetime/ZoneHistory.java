@@ -22,6 +22,7 @@ final class ZoneHistory {
 
     private static final int MAX_SEARCHED_PERIODS = 4;
     private static final int MILLIS_PER_SECOND = 1000;
+    private static final int CENTRAL_AFRICA_OFFSET_SECONDS = 7200;
 
     private final ZoneRules rules;
     private final DateTimeZone namedPeriods;
@@ -54,7 +55,8 @@ final class ZoneHistory {
         for (int periodCount = 0; periodCount < MAX_SEARCHED_PERIODS; periodCount++) {
             String name = namedPeriods.getNameKey(millis);
             if (name != null && namedPeriods.getOffset(millis) == offset * MILLIS_PER_SECOND) {
-                return name;
+                // Joda-Time swaps the names of negative daylight saving time also in Windhoek's years before it began.
+                return name.equals("WAT") && offset == CENTRAL_AFRICA_OFFSET_SECONDS ? "CAT" : name;
             }
             millis = namedPeriods.previousTransition(millis);
         }

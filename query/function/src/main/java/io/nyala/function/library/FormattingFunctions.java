@@ -94,7 +94,7 @@ final class FormattingFunctions {
             case Long value
             when row.getType(0).kind() == TypeKind.INTEGER ->
                 getNumberTemplate(row).formatInteger(value.intValue());
-            case Long value -> getNumberTemplate(row).formatExact(BigDecimal.valueOf(value));
+            case Long value -> getNumberTemplate(row).formatBigint(value);
             default -> getNumberTemplate(row).formatExact(row.getNumeric(0));
         };
     }

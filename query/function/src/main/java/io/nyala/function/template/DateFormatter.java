@@ -171,7 +171,10 @@ public final class DateFormatter {
 
     private void appendLastDigits(Element element, int year) {
         int digitCount = element.keyword().length();
-        appendNumber(element, year % Decimals.getPowerOfTen(digitCount), digitCount);
+        long lastDigits = year % Decimals.getPowerOfTen(digitCount);
+        // PostgreSQL reserves a character for the sign of a negative year, and pads it if lastDigits has no sign.
+        boolean padsSign = year < 0 && lastDigits == 0 && digitCount > 1;
+        appendNumber(element, lastDigits, padsSign ? digitCount + 1 : digitCount);
     }
 
     private void appendFraction(Element element, long micros, int digitCount) {

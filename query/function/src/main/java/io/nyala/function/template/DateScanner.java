@@ -96,14 +96,16 @@ public final class DateScanner {
     /** Returns the days since 1970. */
     public long getDate() {
         getTimeMicros();
-        if (hasField(Field.JULIAN_DAY)) {
+        if (getField(Field.JULIAN_DAY, 0) != 0) {
             checkFormat(
                     !hasField(Field.WEEK)
                             && !hasField(Field.ISO_WEEK)
                             && !hasField(Field.WEEK_OF_MONTH)
                             && !hasField(Field.DAY_OF_YEAR),
                     "a template must not mix J with a week or a day of the year");
-            return Timestamps.checkDate(getField(Field.JULIAN_DAY, 0) + Timestamps.MIN_DAYS);
+            CivilDate date =
+                    CivilDate.ofDays(Timestamps.checkDate(getField(Field.JULIAN_DAY, 0) + Timestamps.MIN_DAYS));
+            return countDays(date.year(), getField(Field.MONTH, date.month()), getField(Field.DAY, date.day()));
         }
         int namedYear = getField(hasIsoField ? Field.ISO_YEAR : Field.YEAR, 0) * (getField(Field.ERA, 0) == 1 ? -1 : 1);
         int year = namedYear < 0 ? namedYear + 1 : namedYear;
@@ -128,6 +130,10 @@ public final class DateScanner {
             month = month <= 1 ? CivilDate.ofDays(days).month() : month;
             day = day <= 1 ? CivilDate.ofDays(days).day() : day;
         }
+        return countDays(year, month, day);
+    }
+
+    private long countDays(int year, int month, long day) {
         checkRange(CivilDate.isValid(year, month, day));
         return Timestamps.checkDate(CivilDate.countDays(year, month, (int) day));
     }
@@ -229,7 +235,7 @@ public final class DateScanner {
     private void readYear(String keyword) {
         int start = index;
         int year = readNumber(keyword, keyword.length());
-        if (keyword.length() < 4 && index - start < 4 && year >= 0) {
+        if (keyword.length() < 4 && index - start < 4) {
             year += year < 70 || (year >= 100 && year < 520) ? 2000 : year < 100 ? 1900 : 1000;
         }
         setField(keyword.startsWith("I") ? Field.ISO_YEAR : Field.YEAR, year);

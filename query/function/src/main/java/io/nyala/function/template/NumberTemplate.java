@@ -69,6 +69,15 @@ public final class NumberTemplate {
         return keywords.contains("EEEE") ? formatFloat(value, false) : formatExact(BigDecimal.valueOf(value));
     }
 
+    /** As in PostgreSQL, the product of value and the factor of V must be a bigint. */
+    public String formatBigint(long value) {
+        if (shiftDigits > 0) {
+            Integers.roundNumeric(
+                    BigDecimal.valueOf(value == 0 ? 1 : value).movePointRight(shiftDigits), TypeKind.BIGINT);
+        }
+        return formatExact(BigDecimal.valueOf(value));
+    }
+
     public String formatExact(BigDecimal value) {
         if (keywords.contains("EEEE")) {
             return formatScientific(value, false, RoundingMode.HALF_UP);

@@ -2,6 +2,8 @@ package io.nyala.function.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import java.util.regex.Pattern;
 
 /**
@@ -20,6 +22,16 @@ public final class InternalChars {
 
     public static byte toByte(String value) {
         return value.isEmpty() ? 0 : (byte) value.charAt(0);
+    }
+
+    /** PostgreSQL's cast to character copies the byte, which for 0 and from 128 is not valid text. */
+    public static void checkCharacter(String value) {
+        if (toByte(value) <= 0) {
+            throw new NyalaException(
+                            SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                            "cannot cast the \"char\" byte 0x%02x to type character".formatted(toByte(value)))
+                    .withHint("Cast it to text.");
+        }
     }
 
     /** Reads an octal escape, or else the first byte of text. */

@@ -34,18 +34,23 @@ public final class NumberText {
     public static long parseInteger(String text, TypeKind kind) {
         String number = text.trim();
         int digitStart = skipSign(number, 0);
-        if (digitStart == number.length() || skipDigits(number, digitStart) != number.length()) {
+        int digitEnd = skipDigits(number, digitStart);
+        if (digitEnd == digitStart) {
             throw ValueText.createSyntaxError(kind, text);
         }
+        // As in PostgreSQL, an overflow of the leading digits is reported before an invalid character after them.
+        long value;
         try {
-            long value = Long.parseLong(number);
-            if (Integers.isInRange(value, kind)) {
-                return value;
-            }
+            value = Long.parseLong(number, 0, digitEnd, 10);
         } catch (NumberFormatException _) {
             throw createRangeError(text, kind);
         }
-        throw createRangeError(text, kind);
+        if (!Integers.isInRange(value, kind)) {
+            throw createRangeError(text, kind);
+        } else if (digitEnd < number.length()) {
+            throw ValueText.createSyntaxError(kind, text);
+        }
+        return value;
     }
 
     static long parseOid(String text) {

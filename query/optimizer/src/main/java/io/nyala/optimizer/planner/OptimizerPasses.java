@@ -74,7 +74,7 @@ final class OptimizerPasses {
             runIfEnabled(OptionalRule.SPLIT_NUMERIC_SCALES, state -> new SplitNumericScales(state.getAllocator())),
             SEPARATE_REPEATED_PLANS,
             runAlways(_ -> new FixRecursionColumns()),
-            runAlways(_ -> new InheritInputOrder())));
+            runAlways(state -> new InheritInputOrder(state.getAllocator()))));
 
     /** The rules that need no estimates. */
     static final List<Phase> NORMALIZATION = List.of(

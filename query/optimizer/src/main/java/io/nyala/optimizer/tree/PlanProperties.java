@@ -112,7 +112,11 @@ public final class PlanProperties {
     }
 
     public static boolean isOrderSensitive(AggregateCall call) {
-        return ORDER_SENSITIVE_AGGREGATES.contains(call.name());
+        return isOrderSensitive(call.name());
+    }
+
+    public static boolean isOrderSensitive(String aggregateName) {
+        return ORDER_SENSITIVE_AGGREGATES.contains(aggregateName);
     }
 
     /** Whether two executions of root give the same multiset of rows. */

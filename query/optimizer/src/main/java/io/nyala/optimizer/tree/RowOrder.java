@@ -14,6 +14,7 @@ import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * A subplan with a defined row order, rewritten so that it emits the columns that define the order.
@@ -22,15 +23,20 @@ import java.util.Map;
  */
 public record RowOrder(PlanNode node, List<SortKey> keys) {
     public static RowOrder exposeOrder(PlanNode node) {
+        return exposeOrder(node, source -> new RowOrder(source, List.of()));
+    }
+
+    /** @param sourceOrder returns the order of a node that neither sorts rows nor only filters or projects them */
+    public static RowOrder exposeOrder(PlanNode node, Function<PlanNode, RowOrder> sourceOrder) {
         return switch (node) {
             case Sort sort -> new RowOrder(node, sort.keys());
             case TopN topN -> new RowOrder(node, topN.keys());
             case Filter _, Limit _, SecurityBarrier _ -> {
-                RowOrder order = exposeOrder(((Unary) node).input());
+                RowOrder order = exposeOrder(((Unary) node).input(), sourceOrder);
                 yield new RowOrder(PlanTraversal.replaceInput((Unary) node, order.node), order.keys);
             }
             case Project project -> {
-                RowOrder order = exposeOrder(project.input());
+                RowOrder order = exposeOrder(project.input(), sourceOrder);
                 if (order.keys.isEmpty()) {
                     yield new RowOrder(node, List.of());
                 }
@@ -38,7 +44,7 @@ public record RowOrder(PlanNode node, List<SortKey> keys) {
                 assignments.putAll(Plans.createPassThrough(NodeExpressions.getSortColumns(order.keys)));
                 yield new RowOrder(Plans.createProject(order.node, assignments), order.keys);
             }
-            default -> new RowOrder(node, List.of());
+            default -> sourceOrder.apply(node);
         };
     }
 }

@@ -1,9 +1,12 @@
 package io.nyala.testing.sql.function;
 
 import io.nyala.testing.sql.QueryOutcome;
+import java.util.Map;
 
 /** The differences from PostgreSQL 15 that are kept on purpose. docs/differences.md lists them. */
 final class KnownDifferences {
+    private static final Map<String, String> EQUAL_VALUES = Map.of("-0", "0", "30 days", "1 mon");
+
     private KnownDifferences() {}
 
     static boolean isKnown(String sql, QueryOutcome expected, QueryOutcome actual) {
@@ -43,14 +46,21 @@ final class KnownDifferences {
             // overflows
             // silently.
         }
-        return (sql.matches("SELECT (min|max).*")
-                        && expected.rows()
-                                .toString()
-                                .replace("-0", "0")
-                                .equals(actual.rows().toString().replace("-0", "0"))
-                        && sql.contains("'-0'")) // -0 equals 0.
+        return (sql.matches("SELECT (min|max|mode|percentile_(disc|cont))\\(.*")
+                        && unifyEqualValues(sql, expected).equals(unifyEqualValues(sql, actual)))
                 // In these two, PostgreSQL overflows, or rounds up into the next bucket.
                 || (sql.contains("\"right\"") && sql.contains("'-2147483648'"))
                 || (sql.contains("\"width_bucket\"") && sql.matches(".*(\\d{18}|\\de-?\\d\\d).*"));
+    }
+
+    /** Returns the rows of outcome with one spelling for each pair of equal values of which sql has both. */
+    private static String unifyEqualValues(String sql, QueryOutcome outcome) {
+        String rows = outcome.rows().toString();
+        for (Map.Entry<String, String> pair : EQUAL_VALUES.entrySet()) {
+            if (sql.contains("'" + pair.getKey() + "'") && sql.contains("'" + pair.getValue() + "'")) {
+                rows = rows.replaceAll("(?<=[\\[{,\"])" + pair.getKey() + "(?=[]},\"])", pair.getValue());
+            }
+        }
+        return rows;
     }
 }
