@@ -8,6 +8,7 @@ import io.nyala.benchmark.kernel.OperatorCommand;
 import io.nyala.benchmark.metadata.MetadataCommand;
 import io.nyala.benchmark.metadata.PruningCommand;
 import io.nyala.benchmark.parquet.ParquetCommand;
+import io.nyala.benchmark.synthetic.SyntheticCommand;
 import io.nyala.benchmark.tpc.TpcCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
             OperatorCommand.class,
             OverloadCommand.class,
             PruningCommand.class,
+            SyntheticCommand.class,
             TpcCommand.class,
         })
 public final class BenchmarkCommand {

@@ -1,6 +1,6 @@
 package io.nyala.benchmark.operator;
 
-import io.nyala.benchmark.tpc.QueryAnswer;
+import io.nyala.benchmark.suite.QueryAnswer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

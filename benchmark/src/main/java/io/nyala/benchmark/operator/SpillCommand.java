@@ -1,7 +1,7 @@
 package io.nyala.benchmark.operator;
 
 import io.nyala.benchmark.BenchmarkCluster;
-import io.nyala.benchmark.tpc.QueryAnswer;
+import io.nyala.benchmark.suite.QueryAnswer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

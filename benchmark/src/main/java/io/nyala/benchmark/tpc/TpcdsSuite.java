@@ -1,5 +1,6 @@
 package io.nyala.benchmark.tpc;
 
+import io.nyala.benchmark.suite.QuerySuite;
 import io.trino.tpcds.Results;
 import io.trino.tpcds.Session;
 import io.trino.tpcds.Table;
@@ -16,7 +17,7 @@ import java.util.stream.StreamSupport;
  * TPC-DS, with the generator of the Maven artifact io.trino.tpcds:tpcds and the query texts of Spark's test artifact.
  * Queries 14, 23, 24 and 39 have two parts each, which gives 103 statements.
  */
-public record TpcdsSuite(double scaleFactor) implements TpcSuite {
+public record TpcdsSuite(double scaleFactor) implements QuerySuite {
     private static final int QUERY_COUNT = 99;
     private static final Set<Integer> TWO_PART_QUERIES = Set.of(14, 23, 24, 39);
     /** The files per unit of scale factor. */
@@ -31,7 +32,7 @@ public record TpcdsSuite(double scaleFactor) implements TpcSuite {
 
     @Override
     public String getName() {
-        return TpcSuite.formatName("tpcds", scaleFactor);
+        return QuerySuite.formatName("tpcds", scaleFactor);
     }
 
     @Override
@@ -48,7 +49,7 @@ public record TpcdsSuite(double scaleFactor) implements TpcSuite {
         for (int number = 1; number <= QUERY_COUNT; number++) {
             for (String suffix : TWO_PART_QUERIES.contains(number) ? List.of("a", "b") : List.of("")) {
                 String name = number + suffix;
-                queries.put(name, translateQuery(TpcSuite.readResource("/tpcds/q" + name + ".sql")));
+                queries.put(name, translateQuery(QuerySuite.readResource("/tpcds/q" + name + ".sql")));
             }
         }
         return queries;

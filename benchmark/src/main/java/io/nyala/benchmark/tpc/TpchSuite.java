@@ -1,5 +1,6 @@
 package io.nyala.benchmark.tpc;
 
+import io.nyala.benchmark.suite.QuerySuite;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
@@ -12,7 +13,7 @@ import java.util.Map;
 import java.util.stream.StreamSupport;
 
 /** TPC-H, with the generator and the query texts of the Maven artifact io.trino.tpch:tpch. */
-public record TpchSuite(double scaleFactor) implements TpcSuite {
+public record TpchSuite(double scaleFactor) implements QuerySuite {
     private static final int QUERY_COUNT = 22;
     /** The files per unit of scale factor, for about a million rows each. */
     private static final Map<String, Double> FILE_RATES =
@@ -23,7 +24,7 @@ public record TpchSuite(double scaleFactor) implements TpcSuite {
 
     @Override
     public String getName() {
-        return TpcSuite.formatName("tpch", scaleFactor);
+        return QuerySuite.formatName("tpch", scaleFactor);
     }
 
     @Override
@@ -35,7 +36,7 @@ public record TpchSuite(double scaleFactor) implements TpcSuite {
     public Map<String, String> readQueries() {
         Map<String, String> queries = new LinkedHashMap<>();
         for (int number = 1; number <= QUERY_COUNT; number++) {
-            String text = TpcSuite.readResource("/io/trino/tpch/queries/q" + number + ".sql")
+            String text = QuerySuite.readResource("/io/trino/tpch/queries/q" + number + ".sql")
                     .replaceAll("--.*", "")
                     // The view of query 15 becomes a CTE, and the fraction of query 11 follows the specification.
                     .replaceFirst("(?s)CREATE OR REPLACE VIEW (\\w+) AS(.*?);(.*);", "WITH $1 AS ($2)$3")

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import io.nyala.benchmark.tpc.ExpectedAnswer;
-import io.nyala.benchmark.tpc.QueryAnswer;
-import io.nyala.benchmark.tpc.TpcData;
-import io.nyala.benchmark.tpc.TpcEngines;
-import io.nyala.benchmark.tpc.TpcSuite;
+import io.nyala.benchmark.suite.ExpectedAnswer;
+import io.nyala.benchmark.suite.QueryAnswer;
+import io.nyala.benchmark.suite.QuerySuite;
+import io.nyala.benchmark.suite.SuiteData;
+import io.nyala.benchmark.suite.SuiteEngines;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -29,24 +29,24 @@ public abstract class TpcSuiteTest {
     private static final double SCALE_FACTOR = Double.parseDouble(System.getProperty("tpc.scaleFactor", "0.01"));
     private static final long HEAP_BYTES = Long.getLong("tpc.heapMebibytes", SCALE_FACTOR < 1 ? 1_024 : 3_072) << 20;
 
-    protected abstract TpcSuite createSuite(double scaleFactor);
+    protected abstract QuerySuite createSuite(double scaleFactor);
 
     @TestFactory
     Stream<DynamicTest> matchesDuckDb(@TempDir Path directory) throws Exception {
-        TpcSuite suite = createSuite(SCALE_FACTOR);
-        TpcData data = new TpcData(
+        QuerySuite suite = createSuite(SCALE_FACTOR);
+        SuiteData data = new SuiteData(
                 suite,
                 Path.of(System.getProperty(
                         "tpc.dataDirectory", directory.resolve("data").toString())));
         data.generateFiles();
-        Connection duckDb = TpcEngines.openDuckDb(data);
+        Connection duckDb = SuiteEngines.openDuckDb(data);
         LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), WORKER_COUNT, 1, HEAP_BYTES, Map.of());
         List<Path> importDirectories = cluster.getWorkerNames().stream()
                 .map(cluster::getImportDirectory)
                 .toList();
         List<Connection> sessions = List.of(cluster.openConnection(0), cluster.openConnection(1));
         for (Connection session : sessions) {
-            TpcEngines.prepareNyala(data, session, importDirectories);
+            SuiteEngines.prepareNyala(data, session, importDirectories);
         }
         LocalCluster.executeSql(
                 sessions.getLast(),

@@ -1,6 +1,6 @@
-package io.nyala.benchmark.tpc;
+package io.nyala.benchmark.suite;
 
-import io.nyala.benchmark.tpc.TpcSuite.TableDefinition;
+import io.nyala.benchmark.suite.QuerySuite.TableDefinition;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -26,8 +26,7 @@ import java.util.stream.Stream;
  * The Parquet files of a suite, in directory/suite/table. DuckDB writes them, so no engine reads a layout that was
  * chosen for it by this project.
  */
-public record TpcData(TpcSuite suite, Path directory) {
-    private static final int ROW_GROUP_ROW_COUNT = 245_760;
+public record SuiteData(QuerySuite suite, Path directory) {
 
     public Path getTableDirectory(TableDefinition table) {
         return directory.resolve(suite.getName()).resolve(table.name()).toAbsolutePath();
@@ -63,13 +62,20 @@ public record TpcData(TpcSuite suite, Path directory) {
         Path parquetFile = Files.createTempFile(directory, table.name(), ".tmp");
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = connection.createStatement()) {
-            writeText(table.generator().generateRows(partIndex, table.fileCount()), textFile);
             statement.execute("SET threads = 1");
             statement.execute("CREATE TABLE part_rows (" + table.formatColumns() + ")");
-            statement.execute("COPY part_rows FROM %s (DELIMITER '\t', QUOTE '', HEADER false, AUTO_DETECT false)"
-                    .formatted(quoteLiteral(textFile)));
-            statement.execute("COPY part_rows TO %s (FORMAT parquet, COMPRESSION snappy, ROW_GROUP_SIZE %d)"
-                    .formatted(quoteLiteral(parquetFile), ROW_GROUP_ROW_COUNT));
+            switch (table.source()) {
+                case QuerySuite.RowScript script ->
+                    statement.execute(script.formatScript(partIndex, table.fileCount()));
+                case QuerySuite.RowGenerator generator -> {
+                    writeText(generator.generateRows(partIndex, table.fileCount()), textFile);
+                    statement.execute(
+                            "COPY part_rows FROM %s (DELIMITER '\t', QUOTE '', HEADER false, AUTO_DETECT false)"
+                                    .formatted(quoteLiteral(textFile)));
+                }
+            }
+            statement.execute("COPY part_rows TO %s (FORMAT parquet, %s)"
+                    .formatted(quoteLiteral(parquetFile), suite.formatFileOptions()));
             return Files.move(parquetFile, getFile(table, partIndex));
         } finally {
             Files.delete(textFile);

@@ -1,4 +1,4 @@
-package io.nyala.benchmark.tpc;
+package io.nyala.benchmark.suite;
 
 import java.sql.Connection;
 import java.sql.SQLException;

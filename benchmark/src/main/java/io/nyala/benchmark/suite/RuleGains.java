@@ -1,4 +1,4 @@
-package io.nyala.benchmark.tpc;
+package io.nyala.benchmark.suite;
 
 import io.nyala.optimizer.OptionalRule;
 import java.io.PrintStream;
@@ -65,7 +65,7 @@ final class RuleGains {
         gains.sort(Comparator.comparingDouble(Gain::ratio));
         return "%.2f | %.2f (%s) | %.2f (%s)"
                 .formatted(
-                        TpcComparison.computeGeometricMean(gains.stream().mapToDouble(Gain::ratio)),
+                        SuiteComparison.computeGeometricMean(gains.stream().mapToDouble(Gain::ratio)),
                         gains.getLast().ratio,
                         gains.getLast().queryName,
                         gains.getFirst().ratio,

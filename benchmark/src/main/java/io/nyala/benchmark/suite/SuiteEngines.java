@@ -1,6 +1,6 @@
-package io.nyala.benchmark.tpc;
+package io.nyala.benchmark.suite;
 
-import io.nyala.benchmark.tpc.TpcSuite.TableDefinition;
+import io.nyala.benchmark.suite.QuerySuite.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,25 +11,25 @@ import java.sql.Statement;
 import java.util.List;
 
 /** Makes the same Parquet files available as tables in each engine. */
-public final class TpcEngines {
+public final class SuiteEngines {
     private static final int REPLICA_COUNT = 3;
 
-    private TpcEngines() {}
+    private SuiteEngines() {}
 
     /** Returns an in-process DuckDB with one thread per available processor. */
-    public static Connection openDuckDb(TpcData data) throws SQLException {
+    public static Connection openDuckDb(SuiteData data) throws SQLException {
         Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         try (Statement statement = connection.createStatement()) {
             statement.execute("SET threads = " + Runtime.getRuntime().availableProcessors());
             statement.execute("SET integer_division = true");
             statement.execute("SET parquet_metadata_cache = true");
             statement.execute("SET temp_directory = "
-                    + TpcData.quoteLiteral(data.directory().resolve("duckdb-spill")));
+                    + SuiteData.quoteLiteral(data.directory().resolve("duckdb-spill")));
             for (TableDefinition table : data.suite().listTables()) {
                 statement.execute("CREATE VIEW %s AS FROM read_parquet(%s)"
                         .formatted(
                                 table.name(),
-                                TpcData.quoteLiteral(
+                                SuiteData.quoteLiteral(
                                         data.getTableDirectory(table).resolve("*.parquet"))));
             }
         }
@@ -40,7 +40,7 @@ public final class TpcEngines {
      * Imports the tables that are still empty, and selects their schema for connection. The files are hard-linked into
      * importDirectories, which must be on the same file system.
      */
-    public static void prepareNyala(TpcData data, Connection connection, List<Path> importDirectories)
+    public static void prepareNyala(SuiteData data, Connection connection, List<Path> importDirectories)
             throws SQLException, IOException {
         String schema = data.suite().getName();
         int linkCount = 0;
@@ -75,7 +75,7 @@ public final class TpcEngines {
      *
      * @param url a JDBC URL that names a Hive catalog whose local:/// is the data directory
      */
-    public static Connection openTrino(TpcData data, String url) throws SQLException {
+    public static Connection openTrino(SuiteData data, String url) throws SQLException {
         String schema = data.suite().getName();
         Connection connection = DriverManager.getConnection(url, "benchmark", null);
         try (Statement statement = connection.createStatement()) {

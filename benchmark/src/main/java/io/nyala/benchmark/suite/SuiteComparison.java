@@ -1,4 +1,4 @@
-package io.nyala.benchmark.tpc;
+package io.nyala.benchmark.suite;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
 /** Runs queries on several engines alternately, checks every answer, and prints the median times. */
-final class TpcComparison {
+final class SuiteComparison {
     private final List<Engine> engines;
     private final Connection duckDb;
     private final Map<String, String> queries;
@@ -31,7 +31,7 @@ final class TpcComparison {
 
     private record Run(Engine engine, String queryName) {}
 
-    TpcComparison(List<Engine> engines, Connection duckDb, Map<String, String> queries) {
+    SuiteComparison(List<Engine> engines, Connection duckDb, Map<String, String> queries) {
         this.engines = engines;
         this.duckDb = duckDb;
         this.queries = queries;
@@ -61,15 +61,14 @@ final class TpcComparison {
     void printReport(PrintStream output) {
         failures.forEach(
                 (run, message) -> output.printf("%s, query %s: %s%n", run.engine.name, run.queryName, message));
-        printRow(output, "Query", engine -> engine.name + " ms");
-        printRow(output, "---", _ -> "---:");
+        printRow(output, "Query", engine -> engine.name + " ms", "First / last");
+        printRow(output, "---", _ -> "---:", "---:");
         for (String queryName : queries.keySet()) {
-            printRow(output, queryName, engine -> {
-                Run run = new Run(engine, queryName);
-                return timesMillis.containsKey(run)
-                        ? "%.0f%s".formatted(getMedianMillis(run), failures.containsKey(run) ? " (differs)" : "")
-                        : "failed";
-            });
+            if (engines.stream().anyMatch(engine -> failures.containsKey(new Run(engine, queryName)))) {
+                printRow(output, queryName, engine -> formatOutcome(new Run(engine, queryName)), "");
+            } else {
+                printTimes(output, queryName, engine -> getMedianMillis(new Run(engine, queryName)));
+            }
         }
         List<String> completedNames = queries.keySet().stream()
                 .filter(name -> engines.stream()
@@ -89,13 +88,18 @@ final class TpcComparison {
                 "Geometric mean of " + completedNames.size() + " medians",
                 completedNames,
                 this::getMedianMillis);
-        printRow(
+        printTimes(
                 output,
                 "Total",
-                engine -> "%.0f"
-                        .formatted(completedNames.stream()
-                                .mapToDouble(name -> getMedianMillis(new Run(engine, name)))
-                                .sum()));
+                engine -> completedNames.stream()
+                        .mapToDouble(name -> getMedianMillis(new Run(engine, name)))
+                        .sum());
+    }
+
+    private String formatOutcome(Run run) {
+        return timesMillis.containsKey(run)
+                ? "%.1f%s".formatted(getMedianMillis(run), failures.containsKey(run) ? " (differs)" : "")
+                : "failed";
     }
 
     private void runQuery(Run run, String sql, boolean isMeasured) throws SQLException {
@@ -126,16 +130,21 @@ final class TpcComparison {
     }
 
     private void printMean(PrintStream output, String label, List<String> queryNames, ToDoubleFunction<Run> getMillis) {
-        printRow(
+        printTimes(
                 output,
                 label,
-                engine -> "%.1f"
-                        .formatted(computeGeometricMean(queryNames.stream()
-                                .map(name -> new Run(engine, name))
-                                .mapToDouble(getMillis))));
+                engine -> computeGeometricMean(
+                        queryNames.stream().map(name -> new Run(engine, name)).mapToDouble(getMillis)));
     }
 
-    private void printRow(PrintStream output, String label, Function<Engine, String> formatter) {
-        output.println(engines.stream().map(formatter).collect(Collectors.joining(" | ", "| " + label + " | ", " |")));
+    private void printTimes(PrintStream output, String label, ToDoubleFunction<Engine> getMillis) {
+        double ratio = getMillis.applyAsDouble(engines.getFirst()) / getMillis.applyAsDouble(engines.getLast());
+        printRow(output, label, engine -> "%.1f".formatted(getMillis.applyAsDouble(engine)), "%.2f".formatted(ratio));
+    }
+
+    private void printRow(PrintStream output, String label, Function<Engine, String> formatter, String lastCell) {
+        output.println(engines.stream()
+                .map(formatter)
+                .collect(Collectors.joining(" | ", "| " + label + " | ", " | " + lastCell + " |")));
     }
 }
