@@ -24,7 +24,7 @@ final class AvailabilityChecker {
         for (Read read : history.getEvents(Read.class)) {
             checkDuration(read.call(), read.maxAttemptCount());
             checkMissingFile(read.call());
-            if (read.call().error() != null && !isExplainedByRestoration(read)) {
+            if (read.call().error() != null) {
                 checkFailedRead(read);
             }
         }
@@ -33,7 +33,8 @@ final class AvailabilityChecker {
             checkDuration(call, Workload.DEFAULT_ATTEMPT_COUNT);
             checkMissingFile(call);
             if (call.error() != null
-                    && !call.hasErrorState("40001")
+                    && !call.hasErrorState(write.kind().getConflictStates())
+                    && !hasRemovedCoordinator(call)
                     && findFaults(call).isEmpty()) {
                 violations.add(Violation.createForCall("P6", call, "a write failed without a fault: " + call.error()));
             }
@@ -60,13 +61,12 @@ final class AvailabilityChecker {
     /** A read must survive any faults of the services. With retries it must also survive one fault of another worker. */
     private void checkFailedRead(Read read) {
         List<Fault> overlapping = findFaults(read.call());
-        List<Fault> workerFaults = overlapping.stream()
-                .filter(fault -> fault.role().equals("worker") || fault.role().equals("cluster"))
-                .toList();
+        List<Fault> workerFaults =
+                overlapping.stream().filter(AvailabilityChecker::isWorkerFault).toList();
         boolean isCoveredByRetry = read.maxAttemptCount() > 1
                 && workerFaults.size() == 1
                 && !workerFaults.getFirst().nodes().contains(read.call().coordinator());
-        if (workerFaults.isEmpty() || isCoveredByRetry) {
+        if ((workerFaults.isEmpty() || isCoveredByRetry) && !hasRemovedCoordinator(read.call())) {
             violations.add(Violation.createForCall(
                     overlapping.size() > workerFaults.size() ? "P5" : "P6",
                     read.call(),
@@ -74,28 +74,34 @@ final class AvailabilityChecker {
         }
     }
 
-    /** No fault but the loss of that worker's disk explains a damaged file. */
+    private boolean hasRemovedCoordinator(Call call) {
+        return faults.stream()
+                .anyMatch(fault -> fault.kind() == FaultKind.REMOVAL
+                        && fault.nodes().contains(call.coordinator())
+                        && fault.startMillis() <= call.endMillis());
+    }
+
+    /**
+     * A worker gets a scan of a file that it lacks only if no other replica is confirmed. So XX001 needs both the loss of
+     * that worker's disk and a fault of another worker.
+     */
     private void checkMissingFile(Call call) {
-        if (call.hasErrorState("XX001")
-                && !isMissingFileDuringRestoration(call)
-                && findFaults(call).stream()
-                        .noneMatch(fault -> fault.kind().isDiskLoss()
-                                && reportsMissingFile(call, fault.nodes().getFirst()))) {
+        List<Fault> overlapping = findFaults(call);
+        boolean isExplained = overlapping.stream()
+                .filter(fault -> fault.kind().isDiskLoss()
+                        && reportsMissingFile(call, fault.nodes().getFirst()))
+                .anyMatch(diskLoss ->
+                        overlapping.stream().anyMatch(other -> !other.equals(diskLoss) && isWorkerFault(other)));
+        if (call.hasErrorState("XX001") && !isExplained) {
             violations.add(Violation.createForCall(
-                    "P6", call, "a worker that has not lost its disk has lost a file: " + call.error()));
+                    "P6",
+                    call,
+                    "the faults %s do not explain the damaged file in: %s".formatted(overlapping, call.error())));
         }
     }
 
-    /** A missing replica fails one attempt, so only a read without retries may report it. */
-    private boolean isExplainedByRestoration(Read read) {
-        return read.maxAttemptCount() == 1 && isMissingFileDuringRestoration(read.call());
-    }
-
-    private boolean isMissingFileDuringRestoration(Call call) {
-        return history.getEvents(Event.Restoration.class).stream()
-                .anyMatch(restoration -> reportsMissingFile(call, restoration.worker())
-                        && call.startMillis() <= restoration.endMillis()
-                        && call.endMillis() >= restoration.startMillis());
+    private static boolean isWorkerFault(Fault fault) {
+        return fault.role().equals("worker") || fault.role().equals("cluster");
     }
 
     private static boolean reportsMissingFile(Call call, String workerName) {

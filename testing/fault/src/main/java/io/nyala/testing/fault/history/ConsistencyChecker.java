@@ -59,7 +59,9 @@ final class ConsistencyChecker {
         });
         checkSessionVersions(reads);
         history.getEvents(Read.class).forEach(read -> checkErrorState(read.call(), FAULT_STATES));
-        history.getEvents(Write.class).forEach(write -> checkErrorState(write.call(), FAULT_STATES + "|40001"));
+        history.getEvents(Write.class)
+                .forEach(write -> checkErrorState(
+                        write.call(), FAULT_STATES + "|" + write.kind().getConflictStates()));
         if (reads.stream().noneMatch(Read::isFinal)) {
             violations.add(new Violation("P6", "the history has no successful final read"));
         }

@@ -1,5 +1,7 @@
 package io.nyala.testing.fault.history;
 
+import io.nyala.cli.cluster.ClusterDirectory;
+import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -7,9 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -17,6 +22,9 @@ import java.util.stream.Stream;
 
 /** Faults of the nodes' data directories. These may be mount points, so only their content is ever replaced. */
 final class Disks {
+    /** The subdirectory of the cluster's directory that holds a stopped cluster with another id. */
+    static final String FOREIGN_CLUSTER = "foreign";
+
     private static final String DATA_FILES = "files/files";
     private static final String FILLER_NAME = "filler";
     private static final long VOLUME_BYTES = 1L << 30;
@@ -24,6 +32,7 @@ final class Disks {
 
     private final LocalCluster cluster;
     private final Map<String, Path> copiesByNode = new ConcurrentHashMap<>();
+    private final Map<String, Path> ownDisksByNode = new HashMap<>();
 
     Disks(LocalCluster cluster) {
         this.cluster = cluster;
@@ -44,30 +53,51 @@ final class Disks {
         copiesByNode.computeIfAbsent(name, cluster::copyDisk);
     }
 
-    /** Returns true if a stopped node has a data file that no other worker has, whose loss no promise covers. */
-    boolean holdsLastReplica(String name) throws IOException {
-        if (!cluster.getWorkerNames().contains(name)) {
-            return false;
-        }
-        Set<String> fileNames = listDataFiles(name);
-        for (String worker : cluster.getWorkerNames()) {
-            if (!worker.equals(name)) {
-                fileNames.removeAll(listDataFiles(worker));
+    /**
+     * Replaces the disk of a stopped node by an empty one, or exchanges it with its saved copy. A data file that no other
+     * worker has stays, because no promise covers its loss. The lock keeps two workers from relying on each other's replica.
+     *
+     * @param workerNames the workers whose replicas count
+     */
+    synchronized void replaceDisk(String name, FaultKind kind, List<String> workerNames)
+            throws IOException, InterruptedException {
+        Set<String> lastReplicaNames = listDataFiles(name);
+        for (String worker : workerNames) {
+            if (!worker.equals(name) && !ownDisksByNode.containsKey(worker)) {
+                lastReplicaNames.removeAll(listDataFiles(worker));
             }
         }
-        return !fileNames.isEmpty();
+        Path currentCopy = cluster.copyDisk(name);
+        Path oldCopy = Objects.requireNonNull(copiesByNode.put(name, currentCopy));
+        if (kind == FaultKind.OLD_DISK) {
+            installCopy(name, oldCopy);
+        } else {
+            eraseDisk(name);
+        }
+        FileTrees.deleteTree(oldCopy);
+        for (String fileName : lastReplicaNames) {
+            Path directory =
+                    Files.createDirectories(cluster.getDataDirectory(name).resolve(DATA_FILES));
+            Files.copy(
+                    currentCopy.resolve(DATA_FILES).resolve(fileName),
+                    directory.resolve(fileName),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
-    void eraseDisk(String name) throws IOException, InterruptedException {
-        runCommand("find", cluster.getDataDirectory(name).toString(), "-mindepth", "1", "-delete");
+    /** Gives a stopped node the disk that the node of the same name has in the foreign cluster. */
+    synchronized void insertForeignDisk(String name) throws IOException, InterruptedException {
+        ownDisksByNode.put(name, cluster.copyDisk(name));
+        ClusterDirectory foreignCluster =
+                new ClusterDirectory(cluster.getDirectory().getRoot().resolve(FOREIGN_CLUSTER));
+        installCopy(name, foreignCluster.getDataDirectory(cluster.getNode(name)));
     }
 
-    /** Exchanges the disk of a stopped node with its saved copy. */
-    void restoreCopy(String name) throws IOException, InterruptedException {
-        Path copy = copiesByNode.put(name, cluster.copyDisk(name));
-        eraseDisk(name);
-        runCommand("cp", "-a", copy + "/.", cluster.getDataDirectory(name).toString());
-        runCommand("rm", "-r", String.valueOf(copy));
+    /** Undoes insertForeignDisk on a stopped node. */
+    synchronized void restoreOwnDisk(String name) throws IOException, InterruptedException {
+        Path copy = Objects.requireNonNull(ownDisksByNode.remove(name));
+        installCopy(name, copy);
+        FileTrees.deleteTree(copy);
     }
 
     void fillDisk(String name) throws IOException, InterruptedException {
@@ -87,8 +117,22 @@ final class Disks {
         resizeVolume(cluster.getDataDirectory(name), VOLUME_BYTES);
     }
 
+    private void eraseDisk(String name) throws IOException, InterruptedException {
+        runCommand("find", cluster.getDataDirectory(name).toString(), "-mindepth", "1", "-delete");
+    }
+
+    private void installCopy(String name, Path copy) throws IOException, InterruptedException {
+        eraseDisk(name);
+        runCommand("cp", "-a", copy + "/.", cluster.getDataDirectory(name).toString());
+    }
+
+    /** Returns an empty set for an erased disk. */
     private Set<String> listDataFiles(String name) throws IOException {
-        try (Stream<Path> files = Files.list(cluster.getDataDirectory(name).resolve(DATA_FILES))) {
+        Path directory = cluster.getDataDirectory(name).resolve(DATA_FILES);
+        if (Files.notExists(directory)) {
+            return new HashSet<>();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
             return files.map(file -> file.getFileName().toString()).collect(Collectors.toCollection(HashSet::new));
         }
     }

@@ -3,6 +3,7 @@ package io.nyala.testing.fault.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a history. All times are milliseconds on the monotonic clock of the process that ran the clients. */
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Fault.class),
     @JsonSubTypes.Type(Event.Restoration.class),
     @JsonSubTypes.Type(Event.Dispatch.class),
+    @JsonSubTypes.Type(Event.Activity.class),
     @JsonSubTypes.Type(Event.Incident.class)
 })
 sealed interface Event {
@@ -69,6 +71,9 @@ sealed interface Event {
 
     /** The start messages in one worker's log, and those among them that went to a node that it had marked dead. */
     record Dispatch(String coordinator, long startCount, List<String> startsToDeadNodes) implements Event {}
+
+    /** How often compaction, repair and other mechanisms ran, by the name of the counter. */
+    record Activity(Map<String, Long> counts) implements Event {}
 
     /** A violation that the runner saw itself, such as a cluster that did not recover. */
     record Incident(String promise, String description) implements Event {}

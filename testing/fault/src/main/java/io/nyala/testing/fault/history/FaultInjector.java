@@ -1,5 +1,6 @@
 package io.nyala.testing.fault.history;
 
+import io.nyala.cli.NyalaCommand;
 import io.nyala.common.NyalaException;
 import io.nyala.testing.fault.history.FaultSchedule.PlannedFault;
 import io.nyala.testing.fault.network.ProxiedCluster;
@@ -8,6 +9,7 @@ import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -16,18 +18,26 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Applies and undoes the faults of a round, and records them. */
 final class FaultInjector {
     /** Workers learn of a peer's return from the health service, or from a probe within this time. */
     private static final Duration RECOVERY_MARGIN = Duration.ofSeconds(1);
 
-    private record AppliedFault(PlannedFault plan, FaultKind kind, long startMillis) {}
+    private static final Duration REMOVAL_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration REMOVAL_RETRY_DELAY = Duration.ofMillis(500);
+
+    private record AppliedFault(PlannedFault plan, long startMillis) {}
 
     private final ProxiedCluster cluster;
     private final LocalCluster nodes;
     private final HistoryFile history;
     private final Disks disks;
+    /** The workers that no round has removed. Changes only between rounds. */
+    private final List<String> workerNames;
+
     private final Queue<AppliedFault> appliedFaults = new ConcurrentLinkedQueue<>();
 
     /** Copies every disk, as its first old disk. Must run before the clients start. */
@@ -36,6 +46,7 @@ final class FaultInjector {
         this.nodes = cluster.nodes();
         this.history = history;
         this.disks = new Disks(nodes);
+        this.workerNames = new ArrayList<>(nodes.getWorkerNames());
         for (List<String> names : List.of(nodes.getWorkerNames(), nodes.getCatalogNames())) {
             for (String name : names) {
                 nodes.freezeNodes(name);
@@ -45,20 +56,31 @@ final class FaultInjector {
         }
     }
 
+    List<String> getWorkerNames() {
+        return List.copyOf(workerNames);
+    }
+
     /** Returns true once all nodes serve, see each other and have their replicas again, or false if the cluster did not recover. */
     boolean runRound(List<PlannedFault> faults) throws InterruptedException {
         List<Callable<Boolean>> tasks = new ArrayList<>();
         faults.forEach(fault -> tasks.add(() -> applyFault(fault)));
         long endMillis = -1;
-        try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            for (Future<Boolean> future : executor.invokeAll(tasks)) {
-                future.get();
-            }
+        List<String> removedNames = faults.stream()
+                .filter(fault -> fault.kind() == FaultKind.REMOVAL)
+                .map(fault -> fault.nodes().getFirst())
+                .toList();
+        workerNames.removeAll(removedNames);
+        try {
+            runConcurrently(tasks);
             reportExitedNodes(faults);
+            removedNames.forEach(name -> Await.waitUntil(
+                    name + " exits after its removal",
+                    () -> nodes.findProcess(name).isEmpty()));
             nodes.startAllNodes();
             Thread.sleep(RECOVERY_MARGIN);
             endMillis = history.getElapsedMillis();
             awaitRestoration(endMillis);
+            awaitCatchUp();
             return true;
         } catch (ExecutionException | NyalaException | AssertionError e) {
             history.appendEvent(new Event.Incident("P6", "no recovery from " + faults + ": " + e.getMessage()));
@@ -66,7 +88,7 @@ final class FaultInjector {
         } finally {
             for (AppliedFault fault : appliedFaults) {
                 history.appendEvent(new Event.Fault(
-                        fault.kind,
+                        fault.plan.kind(),
                         fault.plan.role(),
                         fault.plan.nodes(),
                         fault.startMillis,
@@ -76,15 +98,22 @@ final class FaultInjector {
         }
     }
 
-    /** A round replaces the disk of one worker at most. Its restoration ends whatever the other workers report. */
+    /** The restoration of each worker with a replaced disk ends whatever the other workers report. */
     private void awaitRestoration(long startMillis) {
-        for (AppliedFault fault : appliedFaults) {
-            if (fault.plan.role().equals("worker") && fault.kind.isDiskLoss()) {
-                String name = fault.plan.nodes().getFirst();
-                Await.waitUntil(name + " has restored its replicas", () -> hasAllReplicas(name));
-                history.appendEvent(new Event.Restoration(name, startMillis, history.getElapsedMillis()));
+        List<String> restoringNames = new ArrayList<>(appliedFaults.stream()
+                .filter(fault ->
+                        fault.plan.role().equals("worker") && fault.plan.kind().isDiskLoss())
+                .map(fault -> fault.plan.nodes().getFirst())
+                .toList());
+        Await.waitUntil(restoringNames + " have restored their replicas", () -> {
+            for (String name : List.copyOf(restoringNames)) {
+                if (hasAllReplicas(name)) {
+                    history.appendEvent(new Event.Restoration(name, startMillis, history.getElapsedMillis()));
+                    restoringNames.remove(name);
+                }
             }
-        }
+            return restoringNames.isEmpty();
+        });
         Await.waitUntil(
                 "every worker has restored its replicas",
                 Await.DEFAULT_TIMEOUT.minusMillis(history.getElapsedMillis() - startMillis),
@@ -95,47 +124,97 @@ final class FaultInjector {
         return nodes.readMetric(workerName, "nyala_damaged_replicas") == 0;
     }
 
-    private boolean applyFault(PlannedFault fault) throws IOException, InterruptedException {
+    /** A node counts against the fault budget until it has caught up. */
+    private void awaitCatchUp() {
+        List<String> names = Stream.concat(workerNames.stream(), nodes.getCatalogNames().stream())
+                .toList();
+        AtomicLong highestVersion = new AtomicLong();
+        Await.waitUntil("every node reports its metadata version", () -> {
+            names.forEach(name -> highestVersion.accumulateAndGet(readVersion(name), Math::max));
+            return true;
+        });
+        for (String name : names) {
+            Await.waitUntil(
+                    name + " has metadata version " + highestVersion, () -> readVersion(name) >= highestVersion.get());
+        }
+    }
+
+    private long readVersion(String name) {
+        return (long) nodes.readMetric(name, "nyala_metadata_version");
+    }
+
+    private boolean applyFault(PlannedFault fault) throws IOException, InterruptedException, ExecutionException {
         Thread.sleep(fault.delay());
         String target = fault.nodes().getFirst();
-        long startMillis = history.getElapsedMillis();
-        FaultKind kind = fault.kind();
-        switch (kind) {
+        appliedFaults.add(new AppliedFault(fault, history.getElapsedMillis()));
+        switch (fault.kind()) {
             case KILL, RESTART, OUTAGE -> nodes.killNodes(fault.nodes().toArray(String[]::new));
-            case OLD_DISK, EMPTY_DISK -> kind = replaceDisk(target, kind);
+            case OLD_DISK, EMPTY_DISK -> {
+                nodes.killNodes(target);
+                disks.replaceDisk(target, fault.kind(), workerNames);
+            }
+            case FOREIGN_DISK -> {
+                nodes.killNodes(target);
+                disks.insertForeignDisk(target);
+                nodes.startNodes(target);
+            }
             case FREEZE -> nodes.freezeNodes(target);
             case FULL_DISK -> disks.fillDisk(target);
             case PARTITION, ONE_WAY_PARTITION -> cluster.proxy().blockLinks(fault.links());
+            case REMOVAL -> removeWorker(target);
         }
-        appliedFaults.add(new AppliedFault(fault, kind, startMillis));
         Thread.sleep(fault.duration());
-        switch (kind) {
-            case KILL, RESTART, OUTAGE, OLD_DISK, EMPTY_DISK ->
-                nodes.startNodes(fault.nodes().toArray(String[]::new));
+        switch (fault.kind()) {
+            case KILL, RESTART, OUTAGE, OLD_DISK, EMPTY_DISK -> restartNodes(fault);
+            case FOREIGN_DISK -> {
+                nodes.killNodes(target);
+                disks.restoreOwnDisk(target);
+                restartNodes(fault);
+            }
             case FREEZE -> nodes.resumeNodes(target);
             case FULL_DISK -> disks.releaseSpace(target);
             case PARTITION, ONE_WAY_PARTITION -> cluster.proxy().unblockLinks(fault.links());
+            case REMOVAL -> {}
         }
         return true;
     }
 
-    /** Returns the fault that was applied, which is a mere kill if the disk holds the last replica of a file. */
-    private FaultKind replaceDisk(String target, FaultKind kind) throws IOException, InterruptedException {
-        nodes.killNodes(target);
-        if (disks.holdsLastReplica(target)) {
-            return FaultKind.KILL;
+    /** A node may wait for a later one, so each start has its own thread. The end of the round starts removed workers. */
+    private void restartNodes(PlannedFault fault) throws InterruptedException, ExecutionException {
+        List<Callable<Boolean>> tasks = new ArrayList<>();
+        for (String name : fault.nodes()) {
+            Duration delay = fault.restartGap().multipliedBy(tasks.size());
+            if (workerNames.contains(name) || !nodes.getWorkerNames().contains(name)) {
+                tasks.add(() -> {
+                    Thread.sleep(delay);
+                    nodes.startNodes(name);
+                    return true;
+                });
+            }
         }
-        if (kind == FaultKind.OLD_DISK) {
-            disks.restoreCopy(target);
-        } else {
-            disks.eraseDisk(target);
+        runConcurrently(tasks);
+    }
+
+    private void removeWorker(String name) {
+        List<String> coordinatorNames = new ArrayList<>(workerNames);
+        Await.waitUntil("nyala node remove has removed " + name, REMOVAL_TIMEOUT, () -> {
+            Collections.rotate(coordinatorNames, 1);
+            String url = nodes.getSqlUrl(nodes.getWorkerNames().indexOf(coordinatorNames.getFirst()));
+            Thread.sleep(REMOVAL_RETRY_DELAY);
+            return NyalaCommand.createCommandLine().execute("node", "remove", "--url", url, name) == 0;
+        });
+    }
+
+    private static void runConcurrently(List<Callable<Boolean>> tasks) throws InterruptedException, ExecutionException {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<Boolean> future : executor.invokeAll(tasks)) {
+                future.get();
+            }
         }
-        return kind;
     }
 
     private void reportExitedNodes(List<PlannedFault> faults) {
-        for (List<String> names :
-                List.of(nodes.getWorkerNames(), nodes.getCatalogNames(), List.of(LocalCluster.HEALTH))) {
+        for (List<String> names : List.of(workerNames, nodes.getCatalogNames(), List.of(LocalCluster.HEALTH))) {
             names.stream()
                     .filter(name -> nodes.findProcess(name).isEmpty())
                     .forEach(name -> history.appendEvent(new Event.Incident("P6", name + " exited during " + faults)));

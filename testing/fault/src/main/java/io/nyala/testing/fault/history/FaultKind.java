@@ -19,7 +19,16 @@ enum FaultKind {
     /** No byte passes in one direction between the node and some or all others. */
     ONE_WAY_PARTITION,
     /** SIGKILL for all nodes of the role: both services, or the whole cluster. */
-    OUTAGE;
+    OUTAGE,
+    /** The node runs on the disk of another cluster with the same names and secrets, and then returns with its own. */
+    FOREIGN_DISK,
+    /** The command "nyala node remove", repeated until it succeeds. */
+    REMOVAL;
+
+    /** ScheduleMode.SINGLE does not draw these kinds. */
+    boolean isCombinedOnly() {
+        return this == FOREIGN_DISK || this == REMOVAL;
+    }
 
     boolean isDiskLoss() {
         return this == OLD_DISK || this == EMPTY_DISK;

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -36,10 +37,36 @@ public final class HistoryCommand {
                             split = ",",
                             description = "Default: ${COMPLETION-CANDIDATES}.")
                     @Nullable
-                    List<FaultKind> kinds)
+                    List<FaultKind> kinds,
+            @Option(
+                            names = "--mode",
+                            paramLabel = "MODE",
+                            defaultValue = "SINGLE",
+                            description = "One of ${COMPLETION-CANDIDATES}.")
+                    ScheduleMode mode,
+            @Option(
+                            names = "--workers",
+                            paramLabel = "COUNT",
+                            defaultValue = "5",
+                            description = "At least 3. Default: 5.")
+                    int workerCount,
+            @Option(
+                            names = "--set",
+                            paramLabel = "KEY=VALUE",
+                            description = "A setting for every node. spill-threshold=16k forces spilling.")
+                    @Nullable
+                    Map<String, String> settings)
             throws IOException, SQLException, InterruptedException {
         List<FaultKind> selectedKinds = kinds == null ? List.of(FaultKind.values()) : kinds;
-        return checkHistory(new LocalRun(directory, seed, Duration.ofSeconds(seconds), selectedKinds).recordHistory());
+        return checkHistory(new LocalRun(
+                        directory,
+                        seed,
+                        Duration.ofSeconds(seconds),
+                        selectedKinds,
+                        mode,
+                        workerCount,
+                        settings == null ? Map.of() : settings)
+                .recordHistory());
     }
 
     @Command(name = "external", description = "Runs the clients against a cluster whose faults come from outside.")
@@ -53,12 +80,16 @@ public final class HistoryCommand {
             throws IOException, SQLException, InterruptedException {
         try (HistoryFile history = new HistoryFile(file, seed, false)) {
             Workload workload = new Workload(
-                    history, urls.stream().map(Endpoint::createFromUrl).toList(), seed, EXTERNAL_STATEMENT_TIMEOUT);
+                    history,
+                    urls.stream().map(Endpoint::createFromUrl).toList(),
+                    seed,
+                    EXTERNAL_STATEMENT_TIMEOUT,
+                    false);
             workload.startClients();
             System.out.println("The clients are running");
             Thread.sleep(Duration.ofSeconds(seconds));
             workload.stopClients();
-            workload.runFinalReads();
+            workload.runFinalReads(_ -> true);
         }
         return checkHistory(file);
     }

@@ -9,11 +9,14 @@ import io.nyala.testing.fault.network.ProxiedCluster;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,10 +24,17 @@ import java.util.stream.IntStream;
 /**
  * Records one history on a new local cluster under a seeded fault schedule.
  *
- * @param kinds the faults to draw from; FULL_DISK mounts file systems, and therefore requires root
+ * @param kinds the faults to draw from, besides those of a combined round; FULL_DISK mounts file systems, and requires root
+ * @param extraSettings daemon settings by key, which override those of the run
  */
-record LocalRun(Path directory, long seed, Duration duration, List<FaultKind> kinds) {
-    private static final int WORKER_COUNT = 5;
+record LocalRun(
+        Path directory,
+        long seed,
+        Duration duration,
+        List<FaultKind> kinds,
+        ScheduleMode mode,
+        int workerCount,
+        Map<String, String> extraSettings) {
     private static final int CATALOG_REPLICA_COUNT = 3;
     private static final long HEAP_BYTES = 512L << 20;
     /** Longer than every bound that the checker applies. */
@@ -38,9 +48,14 @@ record LocalRun(Path directory, long seed, Duration duration, List<FaultKind> ki
 
     /** Returns the history file. */
     Path recordHistory() throws IOException, InterruptedException, SQLException {
-        ClusterOptions options = new ClusterOptions(WORKER_COUNT, CATALOG_REPLICA_COUNT, null, HEAP_BYTES, SETTINGS);
+        Map<String, String> settings = new HashMap<>(SETTINGS);
+        settings.putAll(extraSettings);
+        ClusterOptions options = new ClusterOptions(workerCount, CATALOG_REPLICA_COUNT, null, HEAP_BYTES, settings);
         Path file = directory.resolve("history.jsonl");
         List<Path> volumes = new ArrayList<>();
+        if (mode != ScheduleMode.SINGLE && kinds.contains(FaultKind.FOREIGN_DISK)) {
+            createForeignCluster(settings);
+        }
         try {
             if (kinds.contains(FaultKind.FULL_DISK)) {
                 for (NodeSpec node : ClusterSpec.create(options).nodes()) {
@@ -50,7 +65,7 @@ record LocalRun(Path directory, long seed, Duration duration, List<FaultKind> ki
                 }
             }
             try (ProxiedCluster cluster =
-                            ProxiedCluster.start(directory, WORKER_COUNT, CATALOG_REPLICA_COUNT, HEAP_BYTES, SETTINGS);
+                            ProxiedCluster.start(directory, workerCount, CATALOG_REPLICA_COUNT, HEAP_BYTES, settings);
                     HistoryFile history = new HistoryFile(file, seed, true)) {
                 runWorkload(cluster, history);
             }
@@ -62,25 +77,46 @@ record LocalRun(Path directory, long seed, Duration duration, List<FaultKind> ki
         return file;
     }
 
+    /** It has the same node names, secrets and tables, so that only its id keeps it from answering the clients. */
+    private void createForeignCluster(Map<String, String> settings) throws IOException, SQLException {
+        Path root = directory.resolve(Disks.FOREIGN_CLUSTER);
+        try (LocalCluster nodes = LocalCluster.start(root, workerCount, CATALOG_REPLICA_COUNT, HEAP_BYTES, settings);
+                HistoryFile history = new HistoryFile(root.resolve("history.jsonl"), seed, false)) {
+            Workload workload = new Workload(history, listEndpoints(nodes), seed, STATEMENT_TIMEOUT, true);
+            workload.startClients();
+            workload.stopClients();
+        }
+        for (String fileName : List.of("secret", "admin-password")) {
+            Files.copy(root.resolve(fileName), directory.resolve(fileName), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+    }
+
+    private List<Endpoint> listEndpoints(LocalCluster nodes) {
+        return IntStream.range(0, workerCount)
+                .mapToObj(index -> new Endpoint(nodes.getWorkerNames().get(index), URI.create(nodes.getSqlUrl(index))))
+                .toList();
+    }
+
     private void runWorkload(ProxiedCluster cluster, HistoryFile history) throws InterruptedException, SQLException {
         LocalCluster nodes = cluster.nodes();
         List<String> workerNames = nodes.getWorkerNames();
-        List<Endpoint> endpoints = IntStream.range(0, WORKER_COUNT)
-                .mapToObj(index -> new Endpoint(workerNames.get(index), URI.create(nodes.getSqlUrl(index))))
-                .toList();
-        FaultSchedule schedule = new FaultSchedule(seed, kinds, workerNames, nodes.getCatalogNames());
+        ActivityCounters counters = new ActivityCounters(nodes);
+        FaultSchedule schedule = new FaultSchedule(seed, kinds, mode, workerNames, nodes.getCatalogNames());
         FaultInjector injector = new FaultInjector(cluster, history);
-        Workload workload = new Workload(history, endpoints, seed, STATEMENT_TIMEOUT);
+        Workload workload = new Workload(
+                history, listEndpoints(nodes), seed, STATEMENT_TIMEOUT, mode == ScheduleMode.COMBINED_SYNC);
         workload.startClients();
         Instant deadline = Instant.now().plus(duration);
         boolean isRecovered = true;
         while (isRecovered && Instant.now().isBefore(deadline)) {
             Thread.sleep(schedule.drawGap());
+            counters.sampleWorkers(injector.getWorkerNames());
             isRecovered = injector.runRound(schedule.drawRound());
         }
         workload.stopClients();
         if (isRecovered) {
-            workload.runFinalReads();
+            workload.runFinalReads(injector.getWorkerNames()::contains);
+            history.appendEvent(counters.createEvent(injector.getWorkerNames()));
         }
         workerNames.forEach(name -> history.appendEvent(DispatchRecords.parseLog(name, nodes.readLog(name))));
     }

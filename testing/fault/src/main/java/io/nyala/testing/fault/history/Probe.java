@@ -15,12 +15,19 @@ enum Probe {
     FACT_JOIN(null, 360_000, 129_600_360_000L, """
             SELECT 0, count(*), sum(first.id + second.id)
             FROM facts AS first JOIN facts AS second ON first.mirror_id = second.id"""),
+    /** An aggregate with many groups, a window and its sort, all of which can spill. */
+    FACT_WINDOW(null, 30_000, 450_015_000L, """
+            SELECT 0, count(*), sum(id) FROM (
+                SELECT id, row_number() OVER (ORDER BY min(mirror_id) DESC) AS position
+                FROM facts WHERE id <= 30000 GROUP BY id HAVING count(*) = 1) AS ranked
+            WHERE position = id"""),
     ENTRY_SCAN(WriteKind.LOAD, 60, 1830, "SELECT write_id, count(*), sum(amount) FROM entries GROUP BY write_id"),
     RECEIPT_SCAN(WriteKind.LOAD, 1, 2, "SELECT write_id, count(*), sum(factor) FROM receipts GROUP BY write_id"),
     ENTRY_JOIN(WriteKind.LOAD, 60, 3660, """
             SELECT entries.write_id, count(*), coalesce(sum(amount * factor), 0)
             FROM entries LEFT JOIN receipts ON entries.write_id = receipts.write_id GROUP BY entries.write_id"""),
     REVISION_SCAN(WriteKind.APPEND, 2, 1, "SELECT write_id, count(*), sum(part) FROM revisions GROUP BY write_id"),
+    LEDGER_SCAN(WriteKind.LEDGER_APPEND, 2, 1, "SELECT write_id, count(*), sum(part) FROM ledger GROUP BY write_id"),
     COLUMN_LIST(WriteKind.ALTER, 1, 0, """
             SELECT substr(column_name, 2)::bigint, 1, 0 FROM information_schema.columns
             WHERE table_schema = current_schema() AND table_name = 'markers' AND column_name <> 'id'""");
@@ -34,6 +41,7 @@ enum Probe {
             PARTITIONED BY (epoch, part)""",
             "CREATE TABLE receipts (write_id bigint, factor bigint, epoch bigint) PARTITIONED BY (epoch)",
             "CREATE TABLE revisions (write_id bigint, part bigint) PARTITIONED BY (part)",
+            "CREATE TABLE ledger (write_id bigint, part bigint) PARTITIONED BY (part)",
             "CREATE TABLE markers (id bigint)");
 
     /** The set of write ids that this probe observes, or null for the constant table. */

@@ -33,6 +33,7 @@ final class Report {
                         .forEach(violation -> text.add("VIOLATION " + promise + ": " + violation.description())));
         text.add("seed: " + history.getEvents(Event.Header.class).getFirst().seed());
         text.add("faults: %d %s".formatted(faults.size(), countBy(faults, fault -> fault.kind() + "/" + fault.role())));
+        text.add("rounds: " + faults.stream().map(Fault::endMillis).distinct().count());
         text.add("reads: %d %s, longest %d ms"
                 .formatted(reads.size(), countBy(readCalls, Report::getResultCode), findLongestMillis(readCalls)));
         text.add("writes: %d %s, longest %d ms"
@@ -50,6 +51,7 @@ final class Report {
                 + history.getEvents(Event.Dispatch.class).stream()
                         .mapToLong(Event.Dispatch::startCount)
                         .sum());
+        history.getEvents(Event.Activity.class).forEach(activity -> text.add("activity: " + activity.counts()));
         text.add(violations.isEmpty() ? "PASS: no violation" : "FAIL: " + countBy(violations, Violation::promise));
         return text.toString();
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** Concurrent clients that read and write through random workers, and reconnect whenever one is away. */
 final class Workload {
@@ -28,16 +29,18 @@ final class Workload {
     private final HistoryFile history;
     private final List<Endpoint> endpoints;
     private final Duration statementTimeout;
+    private final boolean isSyncOnly;
     private final SplittableRandom seedSource;
     private final String schemaName;
     private final AtomicInteger writeCount = new AtomicInteger();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final List<CompletableFuture<Void>> clientFutures = new ArrayList<>();
 
-    Workload(HistoryFile history, List<Endpoint> endpoints, long seed, Duration statementTimeout) {
+    Workload(HistoryFile history, List<Endpoint> endpoints, long seed, Duration statementTimeout, boolean isSyncOnly) {
         this.history = history;
         this.endpoints = endpoints;
         this.statementTimeout = statementTimeout;
+        this.isSyncOnly = isSyncOnly;
         this.seedSource = new SplittableRandom(seed);
         this.schemaName = "history_" + Long.toUnsignedString(seed);
     }
@@ -60,6 +63,14 @@ final class Workload {
         startWriter(WriteKind.APPEND, 1000);
         startWriter(WriteKind.OVERWRITE, 1000);
         startWriter(WriteKind.OVERWRITE, 1000);
+        startWriter(WriteKind.LEDGER_APPEND, 2000);
+        for (WriteKind kind : List.of(
+                WriteKind.READ_OVERWRITE,
+                WriteKind.READ_TRUNCATE,
+                WriteKind.READ_DROP_PARTITION,
+                WriteKind.READ_DROP_TABLE)) {
+            startWriter(kind, 6000);
+        }
         startWriter(WriteKind.ALTER, 2000);
     }
 
@@ -68,8 +79,8 @@ final class Workload {
         clientFutures.forEach(CompletableFuture::join);
     }
 
-    /** Makes one sync write, which orders all earlier ones before it, and then reads everything on every worker. */
-    void runFinalReads() {
+    /** Makes one sync write, which orders all earlier ones before it, and then reads everything on every remaining worker. */
+    void runFinalReads(Predicate<String> isRemainingWorker) {
         try (Client client = createClient(DEFAULT_ATTEMPT_COUNT)) {
             Await.waitUntil(
                     "a sync write succeeds after the faults",
@@ -77,7 +88,9 @@ final class Workload {
                     () -> connectToAnyWorker(client, seedSource)
                             && client.runWrite(WriteKind.APPEND, writeCount.incrementAndGet(), true)
                                     == Outcome.ACKNOWLEDGED);
-            for (Endpoint endpoint : endpoints) {
+            for (Endpoint endpoint : endpoints.stream()
+                    .filter(candidate -> isRemainingWorker.test(candidate.name()))
+                    .toList()) {
                 Await.waitUntil(
                         endpoint.name() + " answers after the faults",
                         FINAL_CHECK_TIMEOUT,
@@ -95,7 +108,7 @@ final class Workload {
                 .toList();
         startClient(DEFAULT_ATTEMPT_COUNT, maxPauseMillis, (client, random) -> {
             int writeId = writeCount.incrementAndGet();
-            boolean isSync = random.nextBoolean();
+            boolean isSync = random.nextBoolean() || isSyncOnly;
             Outcome outcome = client.runWrite(kind, writeId, isSync);
             if (kind == WriteKind.LOAD && outcome == Outcome.UNKNOWN) {
                 for (int count = 0; count < LOAD_REPETITION_COUNT && outcome != Outcome.ACKNOWLEDGED; count++) {

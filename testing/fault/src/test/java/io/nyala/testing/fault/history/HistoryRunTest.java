@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +21,10 @@ class HistoryRunTest {
                 Duration.ofSeconds(Integer.getInteger("nyala.historySeconds", 30)),
                 Arrays.stream(FaultKind.values())
                         .filter(kind -> kind != FaultKind.FULL_DISK)
-                        .toList());
+                        .toList(),
+                ScheduleMode.SINGLE,
+                5,
+                Map.of());
         History history = new History(HistoryFile.readEvents(run.recordHistory()));
         List<Violation> violations = history.findViolations();
 

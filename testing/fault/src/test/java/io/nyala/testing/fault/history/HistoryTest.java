@@ -101,28 +101,38 @@ class HistoryTest {
     }
 
     @Test
-    void restorationExcusesOnlyAMissingFileInAReadWithoutRetries() {
+    void restorationExcusesNoError() {
         Event restoration = new Event.Restoration(COORDINATOR, 1000, 90_000);
         String missing = "XX001 cannot read data file 1.parquet on worker " + COORDINATOR + ": it is missing";
         Write failedWrite =
                 new Write(new Call(WRITER, COORDINATOR, 2000, 2010, missing), WriteKind.LOAD, 2, true, Outcome.FAILED);
 
-        assertThat(findPromises(restoration, createFailedRead(1, 10, missing))).isEmpty();
+        assertThat(findPromises(restoration, createFailedRead(1, 10, missing))).containsExactly("P6");
         assertThat(findPromises(restoration, createFailedRead(3, 10, missing))).containsExactly("P6");
         assertThat(findPromises(restoration, createFailedRead(1, 10))).containsExactly("P6");
         assertThat(findPromises(restoration, createFailedRead(1, 15_001, missing)))
-                .containsExactly("P4");
+                .containsExactly("P4", "P6");
         assertThat(findPromises(restoration, failedWrite)).containsExactly("P6");
     }
 
     @Test
-    void missingFileViolatesP6UnlessThatWorkerHasLostItsDisk() {
+    void missingFileViolatesP6UnlessThatWorkerHasLostItsDiskAndAnotherHasAFault() {
         Read read = createFailedRead(1, 10, "XX001 cannot read data file 1.parquet on worker worker-2: it is missing");
-        assertThat(findPromises(createFault("worker", "worker-2"), read)).containsExactly("P6");
-        assertThat(findPromises(new Fault(FaultKind.OLD_DISK, "worker", List.of("worker-3"), 1000, 3000), read))
+        Fault diskLoss = new Fault(FaultKind.OLD_DISK, "worker", List.of("worker-2"), 1000, 3000);
+        Fault otherDiskLoss = new Fault(FaultKind.OLD_DISK, "worker", List.of("worker-3"), 1000, 3000);
+        assertThat(findPromises(createFault("worker", "worker-2"), otherDiskLoss, read))
                 .containsExactly("P6");
-        assertThat(findPromises(new Fault(FaultKind.OLD_DISK, "worker", List.of("worker-2"), 1000, 3000), read))
+        assertThat(findPromises(diskLoss, createFault("catalog", "catalog-1"), read))
+                .containsExactly("P6");
+        assertThat(findPromises(diskLoss, createFault("worker", "worker-3"), read))
                 .isEmpty();
+    }
+
+    @Test
+    void removedWorkerMayFailButNotReadStale() {
+        Fault removal = new Fault(FaultKind.REMOVAL, "worker", List.of(COORDINATOR), 110, 150);
+        assertThat(findPromises(removal, createFailedRead(3, 10))).isEmpty();
+        assertThat(findPromises(removal, createRead(READER, 200, 5, ""))).containsExactly("P2");
     }
 
     @Test
