@@ -30,11 +30,21 @@ public interface MetadataService {
     /** Sets the one listener, which also receives the records replayed since the start. It must not block. */
     void setDeletionListener(Consumer<FileDeletion> listener);
 
+    /**
+     * Completes once no recovery can undo snapshot, its aborts included. It has no timeout, and is cancelled if this worker
+     * leaves the history of snapshot. Dependent stages must not block.
+     */
+    CompletableFuture<Void> waitUntilDurable(MetadataSnapshot snapshot);
+
     /** Returns an id for a new schema, relation or role. */
     int allocateObjectId(Duration timeout);
 
-    /** Opens a write and returns its id for FileIds.createFileId. commitChanges or abortWrite must close it. */
-    long beginWrite(Duration timeout);
+    /**
+     * Opens a write and returns its id for FileIds.createFileId. commitChanges or abortWrite must close it.
+     *
+     * @param sync whether the write is expected to commit with sync
+     */
+    long beginWrite(boolean sync, Duration timeout);
 
     /**
      * Applies changes atomically and exactly once, and closes writeIds, whose files outside changes are then deleted.
@@ -57,7 +67,7 @@ public interface MetadataService {
     }
 
     default long beginWrite() {
-        return beginWrite(TIMEOUT);
+        return beginWrite(true, TIMEOUT);
     }
 
     default CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {

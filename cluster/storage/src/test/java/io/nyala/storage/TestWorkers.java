@@ -291,7 +291,12 @@ public final class TestWorkers implements AutoCloseable {
         }
 
         @Override
-        public long beginWrite(Duration timeout) {
+        public CompletableFuture<Void> waitUntilDurable(MetadataSnapshot snapshot) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public long beginWrite(boolean sync, Duration timeout) {
             return TestWorkers.this.beginWrite();
         }
 

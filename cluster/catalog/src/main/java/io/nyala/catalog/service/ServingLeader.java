@@ -8,10 +8,12 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.state.ChangeReader;
 import io.nyala.metadata.state.ChangeWriter;
 import io.nyala.metadata.state.Delta;
+import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.Scheduler;
@@ -41,6 +43,8 @@ final class ServingLeader {
     private final SyncTracker syncTracker;
     private final ExpiryTracker expiryTracker;
     private final BulkStager stager;
+    private final DurablePrefix syncPrefix;
+    private final DurablePrefix unsynchronizedPrefix;
     private CompletableFuture<?> runningWitnessChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> runningExpiry = CompletableFuture.completedFuture(null);
     private long pendingCommitBytes;
@@ -59,6 +63,8 @@ final class ServingLeader {
         this.syncTracker = new SyncTracker(runtime.store(), workers, validator, runtime.rules());
         this.expiryTracker = new ExpiryTracker(config, scheduler);
         this.stager = new BulkStager(runtime, workers, blobServer);
+        this.syncPrefix = new DurablePrefix(() -> appendEmptyCommit(true), scheduler);
+        this.unsynchronizedPrefix = new DurablePrefix(() -> appendEmptyCommit(false), scheduler);
     }
 
     static CommitResponse createRefusal(String reason) {
@@ -69,6 +75,50 @@ final class ServingLeader {
     }
 
     CompletableFuture<CommitResponse> commit(CommitRequest request) {
+        if (request.hasDurablePosition()) {
+            return makeDurable(request.getDurablePosition());
+        } else if (beginsWrite(request) && runtime.rules().contains(FenceRule.WRITE_ID_WAITS_FOR_DURABLE_EPOCH)) {
+            return beginWrite(request);
+        }
+        return appendCommit(request);
+    }
+
+    private CompletableFuture<CommitResponse> makeDurable(LogPosition position) {
+        CompletableFuture<CommitResponse> applied = CompletableFuture.completedFuture(CommitResponse.newBuilder()
+                .setOutcome(CommitResponse.Outcome.OUTCOME_APPLIED)
+                .build());
+        if (!runtime.rules().contains(FenceRule.DELETION_WAITS_FOR_DURABLE_ABORT)) {
+            return applied;
+        }
+        return Histories.containsPosition(runtime.store().getState(), position)
+                ? syncPrefix.runWhenVersionIsDurable(position.getVersion(), () -> applied)
+                : CompletableFuture.completedFuture(
+                        createRefusal("the catalog's history lacks the worker's version " + position.getVersion()));
+    }
+
+    /** The first check keeps a refused request from opening a write, and the second covers concurrent requests. */
+    private CompletableFuture<CommitResponse> beginWrite(CommitRequest request) {
+        DurablePrefix prefix = request.getBeginsSyncWrite() ? syncPrefix : unsynchronizedPrefix;
+        return prefix.runWhenWriteIdIsUnique(
+                runtime.store().getState().getNextWriteId(),
+                () -> appendCommit(request)
+                        .thenCompose(response -> prefix.runWhenWriteIdIsUnique(
+                                response.getFirstWriteId(), () -> CompletableFuture.completedFuture(response))));
+    }
+
+    private CompletableFuture<CommitResponse> appendEmptyCommit(boolean sync) {
+        return appendCommit(CommitRequest.newBuilder()
+                .setCommitId(runtime.random().nextLong(1, Long.MAX_VALUE))
+                .setSenderVersion(runtime.store().getState().getVersion())
+                .setSync(sync)
+                .setChanges(ChangeWriter.encodeChanges(List.of(new Operation.AllocateObjectIds(0))))
+                .build());
+    }
+
+    private CompletableFuture<CommitResponse> appendCommit(CommitRequest request) {
+        if (stopped) {
+            return CompletableFuture.failedFuture(createStoppedError());
+        }
         List<String> blockingNames = findBlockingWitnesses(request);
         if (!blockingNames.isEmpty() && !changesLifecycles(request)) {
             return CompletableFuture.completedFuture(
@@ -85,13 +135,14 @@ final class ServingLeader {
             return CompletableFuture.completedFuture(createSizeRefusal(request));
         }
         pendingCommitBytes += sizeBytes;
+        MetadataState base = runtime.store().getState();
         return stager.stageRequest(request)
                 .thenCompose(_ -> runtime.log().appendCommit(request))
                 .whenCompleteAsync((_, _) -> pendingCommitBytes -= sizeBytes, scheduler)
                 .thenComposeAsync(
                         response -> response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED
                                 ? CompletableFuture.completedFuture(response)
-                                : waitUntilAcknowledgeable(request, response.getVersion())
+                                : waitUntilAcknowledgeable(request, base, response.getVersion())
                                         .thenApply(_ -> response),
                         scheduler);
     }
@@ -156,7 +207,7 @@ final class ServingLeader {
      * A commit without sync needs the witnesses or all replicas. A majority of the replicas is not enough: one of them
      * may return with an old disk while the other is down, and the RecoveryRule would not notice.
      */
-    private CompletableFuture<Void> waitUntilAcknowledgeable(CommitRequest request, long version) {
+    private CompletableFuture<Void> waitUntilAcknowledgeable(CommitRequest request, MetadataState base, long version) {
         if (stopped) {
             return CompletableFuture.failedFuture(createStoppedError());
         }
@@ -170,7 +221,20 @@ final class ServingLeader {
         if (!request.getSync() && runtime.log().areAllReplicasResponsive()) {
             runtime.log().awaitFullReplication().thenRun(() -> acknowledgeable.complete(null));
         }
-        return acknowledgeable;
+        return acknowledgeable.thenRunAsync(
+                () -> {
+                    // A repeated request, or one that repeats a label, adds no commit after base.
+                    if (runtime.store()
+                            .getState()
+                            .findCommitVersion(request.getCommitId(), base.getVersion())
+                            .isPresent()) {
+                        unsynchronizedPrefix.recordCommit(base.getVersion(), base.getNextWriteId());
+                        if (request.getSync()) {
+                            syncPrefix.recordCommit(base.getVersion(), base.getNextWriteId());
+                        }
+                    }
+                },
+                scheduler);
     }
 
     private void raiseFeatureLevel(MetadataState state) {
@@ -235,6 +299,12 @@ final class ServingLeader {
                         .setSqlState(SqlState.PROGRAM_LIMIT_EXCEEDED.getCode())
                         .setHint("Commit fewer files at a time, or give the catalog a larger heap.")
                         .build();
+    }
+
+    private static boolean beginsWrite(CommitRequest request) {
+        return request.getCommitId() == 0
+                && ChangeReader.decodeChanges(request.getChanges()).stream()
+                        .anyMatch(Operation.BeginWrite.class::isInstance);
     }
 
     private static boolean changesLifecycles(CommitRequest request) {

@@ -27,6 +27,10 @@ public enum FenceRule {
     LEADER_KEEPS_FORKED_HISTORY,
     /** The files that a commit removes are deleted only after a majority of the witnesses has that commit. */
     PURGE_WAITS_FOR_WITNESSES,
+    /** The files of an aborted write are deleted only after a sync commit that follows the abort is acknowledged. */
+    DELETION_WAITS_FOR_DURABLE_ABORT,
+    /** A write id is handed out only after an acknowledged commit has made every later epoch skip it. */
+    WRITE_ID_WAITS_FOR_DURABLE_EPOCH,
     /** A removed witness is not counted as having applied a commit. */
     REMOVED_WITNESS_APPLIES_NOTHING,
     /** A leader discards the reports that precede a witness's restart, or its answer to a recovering node. */

@@ -28,6 +28,11 @@ final class DeletionQueue {
         deliverDeletions();
     }
 
+    /** Call when the replica leaves its history, whose aborts the new one may lack. */
+    synchronized void discardHeldDeletions() {
+        heldDeletions.clear();
+    }
+
     synchronized void setListener(Consumer<FileDeletion> newListener) {
         listener = newListener;
         deliverDeletions();

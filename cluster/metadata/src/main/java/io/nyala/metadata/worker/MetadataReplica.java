@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.codec.BlobId;
@@ -53,24 +52,23 @@ final class MetadataReplica implements TopicSource {
     private final MonotonicClock clock;
     private final TopicLog recentLog = new TopicLog(0, RETAINED_LOG_BYTES);
     private final List<Consumer<MetadataSnapshot>> snapshotListeners = new CopyOnWriteArrayList<>();
-    private final Consumer<List<FileDeletion>> deletionSink;
+    private final DeletionQueue deletions;
     private volatile MetadataState state;
     private volatile LogPosition durablePosition;
     private Runnable durabilityListener = () -> {};
     private volatile boolean storageFailed;
     private long storageFailureNanos;
 
-    MetadataReplica(RpcTransport transport, ReplicaRuntime runtime, Consumer<List<FileDeletion>> deletionSink)
-            throws IOException {
+    MetadataReplica(RpcTransport transport, ReplicaRuntime runtime, DeletionQueue deletions) throws IOException {
         this.workerName = transport.getLocalIdentity().name();
         this.clusterIdentity = transport.getClusterIdentity();
         this.storage = runtime.storage();
         this.rules = runtime.rules();
         this.clock = transport.getScheduler();
-        this.deletionSink = deletionSink;
+        this.deletions = deletions;
         state = storage.loadState(version -> {
             appendToRecentLog(version);
-            deletionSink.accept(version.deletions());
+            deletions.addDeletions(version.deletions());
         });
         if (recentLog.getLastVersion() != state.getVersion()) {
             recentLog.resetTo(state.getVersion());
@@ -141,7 +139,7 @@ final class MetadataReplica implements TopicSource {
         versions.forEach(this::appendToRecentLog);
         publishState(newState);
         storeVersions(versions, isWitness);
-        deletionSink.accept(versions.stream()
+        deletions.addDeletions(versions.stream()
                 .flatMap(version -> version.deletions().stream())
                 .toList());
     }
@@ -156,7 +154,7 @@ final class MetadataReplica implements TopicSource {
             return false;
         }
         replaceState(newState);
-        deletionSink.accept(SkippedDeletions.findDeletions(oldState, newState, workerName));
+        deletions.addDeletions(SkippedDeletions.findDeletions(oldState, newState, workerName));
         return true;
     }
 
@@ -166,6 +164,7 @@ final class MetadataReplica implements TopicSource {
             return;
         }
         if (Histories.containsCommits(catalogState, state) || !rules.contains(FenceRule.WORKER_KEEPS_FORKED_HISTORY)) {
+            deletions.discardHeldDeletions();
             replaceState(catalogState);
             return;
         }

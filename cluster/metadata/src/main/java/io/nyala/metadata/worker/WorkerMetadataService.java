@@ -73,6 +73,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private final ReplicaSynchronizer synchronizer;
     private final WorkerFenceEnvironment environment;
     private final VisibilityFence fence;
+    private final DurabilityWaiters durabilityWaiters;
     private final Queue<Integer> unusedObjectIds = new ConcurrentLinkedQueue<>();
     private final Set<Long> abortedWriteIds = ConcurrentHashMap.newKeySet();
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new ConcurrentSkipListMap<>();
@@ -93,13 +94,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         this.membership = membership;
         this.runtime = runtime;
         startIncarnation = transport.getLocalIdentity().incarnation();
-        replica = new MetadataReplica(transport, runtime, deletions::addDeletions);
+        replica = new MetadataReplica(transport, runtime, deletions);
         status = new WitnessStatus(replica, transport.getScheduler(), runtime.applyExecutor());
         link = new CatalogLink(transport, catalogAddresses, this::createReport, status::recordRecoveryAnswer);
         synchronizer =
                 new ReplicaSynchronizer(transport, replica, runtime, this::listPublishers, this::listBlobSources);
         environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link, status);
         fence = new VisibilityFence(environment, transport.getScheduler(), runtime.rules());
+        durabilityWaiters = new DurabilityWaiters(replica, link, transport.getScheduler());
     }
 
     /** Loads the local replica and returns. It needs no other node. */
@@ -157,20 +159,30 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             return unusedId;
         }
         int firstId = Futures.awaitResult(sendOperations(
-                        List.of(new Operation.AllocateObjectIds(OBJECT_ID_BLOCK_SIZE)), List.of(), timeout))
+                        List.of(new Operation.AllocateObjectIds(OBJECT_ID_BLOCK_SIZE)),
+                        CommitRequest.newBuilder(),
+                        timeout))
                 .getFirstObjectId();
         IntStream.range(firstId + 1, firstId + OBJECT_ID_BLOCK_SIZE).forEach(unusedObjectIds::add);
         return firstId;
     }
 
     @Override
-    public long beginWrite(Duration timeout) {
-        return Futures.awaitResult(submitWriteStart(timeout));
+    public CompletableFuture<Void> waitUntilDurable(MetadataSnapshot snapshot) {
+        return durabilityWaiters.addWaiter(((MetadataState) snapshot).getPosition());
+    }
+
+    @Override
+    public long beginWrite(boolean sync, Duration timeout) {
+        return Futures.awaitResult(submitWriteStart(sync, timeout));
     }
 
     /** The non-blocking form of beginWrite. */
-    public CompletableFuture<Long> submitWriteStart(Duration timeout) {
-        return sendOperations(List.of(new Operation.BeginWrite(transport.getLocalIdentity())), List.of(), timeout)
+    public CompletableFuture<Long> submitWriteStart(boolean sync, Duration timeout) {
+        return sendOperations(
+                        List.of(new Operation.BeginWrite(transport.getLocalIdentity())),
+                        CommitRequest.newBuilder().setBeginsSyncWrite(sync),
+                        timeout)
                 .thenApply(CommitResponse::getFirstWriteId);
     }
 
@@ -276,6 +288,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             synchronizeWithLeader();
             verifyState();
             sendAborts();
+            durabilityWaiters.sendRequest();
             if (replica.hasStorageFailed()) {
                 runtime.applyExecutor().execute(replica::retryStorage);
             }
@@ -332,19 +345,17 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private void sendAborts() {
         if (!abortedWriteIds.isEmpty() && runningAbort.isDone() && isCatalogReachable()) {
             List<Long> writeIds = List.copyOf(abortedWriteIds);
-            runningAbort = sendOperations(List.of(), writeIds, TIMEOUT)
+            runningAbort = sendOperations(List.of(), CommitRequest.newBuilder().addAllWriteIds(writeIds), TIMEOUT)
                     .thenRun(() -> writeIds.forEach(abortedWriteIds::remove));
         }
     }
 
     private CompletableFuture<CommitResponse> sendOperations(
-            List<Operation> operations, List<Long> writeIds, Duration timeout) {
+            List<Operation> operations, CommitRequest.Builder request, Duration timeout) {
         return new CommitAttempt(
                         transport,
                         link,
-                        CommitRequest.newBuilder()
-                                .setChanges(ChangeWriter.encodeChanges(operations))
-                                .addAllWriteIds(writeIds)
+                        request.setChanges(ChangeWriter.encodeChanges(operations))
                                 .build(),
                         timeout)
                 .start();

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +72,11 @@ final class FileDeleter {
         switch (deletion) {
             case FileDeletion.ClosedWrite write -> {
                 if (directory.containsWrite(write.writeId())) {
-                    executor.execute(() -> deleteUncommittedFiles(write));
+                    MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+                    executor.execute(() -> deleteWhenDurable(
+                            snapshot,
+                            LongStream.of(directory.listFileIds(write.writeId()))
+                                    .filter(write.isCommitted().negate())));
                 }
             }
             case FileDeletion.RemovedFiles removed -> executor.execute(() -> deleteListedFiles(removed.manifests()));
@@ -111,15 +116,17 @@ final class FileDeleter {
                 .filter(setId -> !isSetRetained(snapshot, setId))
                 .forEach(setId -> dueNanosByReleasedSetId.putIfAbsent(setId, clock.getNanos()));
         long keptCount = 0;
+        LongStream.Builder closedFileIds = LongStream.builder();
         for (long fileId : unreferencedIds) {
             long writeId = FileIds.getWriteId(fileId);
             if (writeId >= firstWriteId && snapshot.isWriteClosed(writeId)) {
-                deleteFile(fileId);
+                closedFileIds.add(fileId);
             } else if (!snapshot.getOpenWriteIds().contains(writeId)) {
                 keptCount++;
             }
         }
         unknownCount = keptCount;
+        deleteWhenDurable(snapshot, closedFileIds.build());
     }
 
     /** Returns the number of files that the last call of reclaimFiles kept, although the metadata does not know them. */
@@ -154,11 +161,13 @@ final class FileDeleter {
         }
     }
 
-    private void deleteUncommittedFiles(FileDeletion.ClosedWrite write) {
-        for (long fileId : directory.listFileIds(write.writeId())) {
-            if (!write.isCommitted().test(fileId)) {
-                deleteFile(fileId);
-            }
+    /** Until snapshot is durable, a recovery may undo an abort in it, and the write may then be committed. */
+    private void deleteWhenDurable(MetadataSnapshot snapshot, LongStream fileIds) {
+        long[] pendingIds = fileIds.toArray();
+        if (pendingIds.length > 0) {
+            peers.metadata()
+                    .waitUntilDurable(snapshot)
+                    .thenRunAsync(() -> LongStream.of(pendingIds).forEach(this::deleteFile), executor);
         }
     }
 

@@ -43,9 +43,14 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
-    public long beginWrite(Duration timeout) {
+    public CompletableFuture<Void> waitUntilDurable(MetadataSnapshot snapshot) {
+        return delegate.waitUntilDurable(snapshot);
+    }
+
+    @Override
+    public long beginWrite(boolean sync, Duration timeout) {
         MembershipView view = peers.membership().getView();
-        long writeId = delegate.beginWrite(timeout);
+        long writeId = delegate.beginWrite(sync, timeout);
         initialViewsByWriteId.put(writeId, view);
         return writeId;
     }

@@ -7,6 +7,7 @@ import io.nyala.metadata.MetadataService;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -22,23 +23,26 @@ public final class CatalogCalls {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
     private final MetadataService metadata;
+    private final BooleanSupplier isSyncMode;
     private final MonotonicClock clock;
     private long waitedNanos;
 
-    CatalogCalls(MetadataService metadata, MonotonicClock clock) {
+    CatalogCalls(MetadataService metadata, BooleanSupplier isSyncMode, MonotonicClock clock) {
+        this.isSyncMode = isSyncMode;
         this.metadata = metadata;
         this.clock = clock;
     }
 
     public long beginWrite() {
-        return callBeforeCommit(metadata::beginWrite);
+        return callBeforeCommit(timeout -> metadata.beginWrite(isSyncMode.getAsBoolean(), timeout));
     }
 
     /** Returns the source of the write ids of one query's attempts. */
     LongSupplier createWriteOpener() {
         AtomicBoolean isRetry = new AtomicBoolean();
         return () -> isRetry.getAndSet(true)
-                ? callBeforeCommit(timeout -> metadata.beginWrite(findMinimum(timeout, RETRY_TIMEOUT)))
+                ? callBeforeCommit(
+                        timeout -> metadata.beginWrite(isSyncMode.getAsBoolean(), findMinimum(timeout, RETRY_TIMEOUT)))
                 : beginWrite();
     }
 

@@ -62,7 +62,8 @@ public final class Session implements ClientSession {
         memory = new SessionMemory(services.memory());
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
         fence = new SessionFence(services.metadata(), settings);
-        catalogCalls = new CatalogCalls(services.metadata(), System::nanoTime);
+        catalogCalls =
+                new CatalogCalls(services.metadata(), () -> settings.isEnabled(Setting.SYNC_MODE), System::nanoTime);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class CatalogCallsTest {
     private final List<Long> timeoutMillis = new ArrayList<>();
-    private final CatalogCalls calls = new CatalogCalls(createSlowCatalog(), this::getNanos);
+    private final CatalogCalls calls = new CatalogCalls(createSlowCatalog(), () -> true, this::getNanos);
     private long nowNanos;
 
     @Test

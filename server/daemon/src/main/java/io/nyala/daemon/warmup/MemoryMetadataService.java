@@ -45,7 +45,12 @@ final class MemoryMetadataService implements MetadataService {
     }
 
     @Override
-    public synchronized long beginWrite(Duration timeout) {
+    public CompletableFuture<Void> waitUntilDurable(MetadataSnapshot snapshot) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public synchronized long beginWrite(boolean sync, Duration timeout) {
         commitChanges(List.of(new Operation.BeginWrite(new NodeIdentity("warm-up", 0))), List.of(), false);
         return state.getNextWriteId() - 1;
     }

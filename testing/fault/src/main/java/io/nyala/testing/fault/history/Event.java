@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Write.class),
     @JsonSubTypes.Type(Event.Read.class),
     @JsonSubTypes.Type(Event.Fault.class),
-    @JsonSubTypes.Type(Event.Restoration.class),
     @JsonSubTypes.Type(Event.Dispatch.class),
     @JsonSubTypes.Type(Event.Activity.class),
     @JsonSubTypes.Type(Event.Incident.class)
@@ -25,7 +24,7 @@ sealed interface Event {
             long seed,
             boolean hasFaultRecords,
             @Nullable String startTime) implements Event {
-        static final int FORMAT_VERSION = 1;
+        static final int FORMAT_VERSION = 2;
     }
 
     /**
@@ -65,9 +64,6 @@ sealed interface Event {
      * @param endMillis when the whole cluster had recovered
      */
     record Fault(FaultKind kind, String role, List<String> nodes, long startMillis, long endMillis) implements Event {}
-
-    /** The time after a fault's end during which a worker with an old or empty disk was still copying its files. */
-    record Restoration(String worker, long startMillis, long endMillis) implements Event {}
 
     /** The start messages in one worker's log, and those among them that went to a node that it had marked dead. */
     record Dispatch(String coordinator, long startCount, List<String> startsToDeadNodes) implements Event {}

@@ -79,7 +79,9 @@ final class FaultInjector {
             nodes.startAllNodes();
             Thread.sleep(RECOVERY_MARGIN);
             endMillis = history.getElapsedMillis();
-            awaitRestoration(endMillis);
+            Await.waitUntil(
+                    "every worker has restored its replicas",
+                    () -> workerNames.stream().allMatch(this::hasAllReplicas));
             awaitCatchUp();
             return true;
         } catch (ExecutionException | NyalaException | AssertionError e) {
@@ -96,28 +98,6 @@ final class FaultInjector {
             }
             appliedFaults.clear();
         }
-    }
-
-    /** The restoration of each worker with a replaced disk ends whatever the other workers report. */
-    private void awaitRestoration(long startMillis) {
-        List<String> restoringNames = new ArrayList<>(appliedFaults.stream()
-                .filter(fault ->
-                        fault.plan.role().equals("worker") && fault.plan.kind().isDiskLoss())
-                .map(fault -> fault.plan.nodes().getFirst())
-                .toList());
-        Await.waitUntil(restoringNames + " have restored their replicas", () -> {
-            for (String name : List.copyOf(restoringNames)) {
-                if (hasAllReplicas(name)) {
-                    history.appendEvent(new Event.Restoration(name, startMillis, history.getElapsedMillis()));
-                    restoringNames.remove(name);
-                }
-            }
-            return restoringNames.isEmpty();
-        });
-        Await.waitUntil(
-                "every worker has restored its replicas",
-                Await.DEFAULT_TIMEOUT.minusMillis(history.getElapsedMillis() - startMillis),
-                () -> nodes.getWorkerNames().stream().allMatch(this::hasAllReplicas));
     }
 
     private boolean hasAllReplicas(String workerName) {

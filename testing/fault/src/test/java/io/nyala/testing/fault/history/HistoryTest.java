@@ -101,18 +101,16 @@ class HistoryTest {
     }
 
     @Test
-    void restorationExcusesNoError() {
-        Event restoration = new Event.Restoration(COORDINATOR, 1000, 90_000);
+    void missingFileAfterTheEndOfAllFaultsViolatesP6() {
         String missing = "XX001 cannot read data file 1.parquet on worker " + COORDINATOR + ": it is missing";
         Write failedWrite =
                 new Write(new Call(WRITER, COORDINATOR, 2000, 2010, missing), WriteKind.LOAD, 2, true, Outcome.FAILED);
 
-        assertThat(findPromises(restoration, createFailedRead(1, 10, missing))).containsExactly("P6");
-        assertThat(findPromises(restoration, createFailedRead(3, 10, missing))).containsExactly("P6");
-        assertThat(findPromises(restoration, createFailedRead(1, 10))).containsExactly("P6");
-        assertThat(findPromises(restoration, createFailedRead(1, 15_001, missing)))
-                .containsExactly("P4", "P6");
-        assertThat(findPromises(restoration, failedWrite)).containsExactly("P6");
+        assertThat(findPromises(createFailedRead(1, 10, missing))).containsExactly("P6");
+        assertThat(findPromises(createFailedRead(3, 10, missing))).containsExactly("P6");
+        assertThat(findPromises(createFailedRead(1, 10))).containsExactly("P6");
+        assertThat(findPromises(createFailedRead(1, 15_001, missing))).containsExactly("P4", "P6");
+        assertThat(findPromises(failedWrite)).containsExactly("P6");
     }
 
     @Test

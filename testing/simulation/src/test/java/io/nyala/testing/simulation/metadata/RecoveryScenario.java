@@ -33,6 +33,9 @@ enum RecoveryScenario {
     COMMIT_WITHOUT_SYNC_OR_WITNESSES(3, 3, RecoveryScenario::commitWithoutWitnesses),
     WITNESS_REVERTS_AFTER_ITS_REPORT(3, 3, RecoveryScenario::revertAfterReport),
     UNACKNOWLEDGED_COMPACTION_IS_LOST(1, 5, RecoveryScenario::loseCompaction),
+    ABORT_IS_LOST_BEFORE_THE_COMMIT(1, 5, RecoveryScenario::loseAbort),
+    LOST_COMMIT_RETURNS_AFTER_ITS_ABORT(1, 5, RecoveryScenario::recoverAbortedCommit),
+    EPOCH_WITH_AN_OPEN_WRITE_IS_LOST(3, 5, RecoveryScenario::loseEpoch),
     OPERATOR_ABANDONS_INTACT_MACHINE(3, 3, RecoveryScenario::abandonIntactMachine);
 
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
@@ -53,7 +56,14 @@ enum RecoveryScenario {
     List<String> runSchedule(long seed, Set<FenceRule> rules) {
         try (RecoveryRun run = new RecoveryRun(seed, replicaCount, workerCount, rules)) {
             return run.checkSchedule(
-                    schedule, this == UNACKNOWLEDGED_COMPACTION_IS_LOST || this == OPERATOR_ABANDONS_INTACT_MACHINE);
+                    schedule,
+                    Set.of(
+                                    UNACKNOWLEDGED_COMPACTION_IS_LOST,
+                                    ABORT_IS_LOST_BEFORE_THE_COMMIT,
+                                    LOST_COMMIT_RETURNS_AFTER_ITS_ABORT,
+                                    EPOCH_WITH_AN_OPEN_WRITE_IS_LOST,
+                                    OPERATOR_ABANDONS_INTACT_MACHINE)
+                            .contains(this));
         }
     }
 
@@ -166,7 +176,7 @@ enum RecoveryScenario {
     /** worker-0 reports a commit, loses it, and recovers from the two others just before worker-1 completes the majority. */
     private static void revertAfterReport(RecoveryRun run) {
         WorkerMetadataService coordinator = run.cluster.getService("worker-1");
-        CompletableFuture<Long> writeId = coordinator.submitWriteStart(MetadataService.TIMEOUT);
+        CompletableFuture<Long> writeId = coordinator.submitWriteStart(true, MetadataService.TIMEOUT);
         run.waitFor(writeId);
         run.saveDisks();
         run.addPartition(
@@ -204,6 +214,85 @@ enum RecoveryScenario {
         run.simulator.runFor(RECOVERY_TIME);
         run.abandonNodes(List.of("worker-0", "worker-1"));
         run.runClients(RECOVERY_TIME);
+    }
+
+    /** Only worker-0 applies the abort of a write, as after write-timeout. The catalog loses it, and then gets the commit. */
+    private static void loseAbort(RecoveryRun run) {
+        long writeId = beginWrite(run, "worker-1");
+        run.saveDisks();
+        run.isolateNodes(List.of("catalog-0", "worker-0"));
+        CompletableFuture<CommitResult> commit =
+                run.workload.commitRow(run.cluster.getService("worker-1"), writeId, true);
+        run.cluster.getService("worker-0").abortWrite(writeId);
+        run.simulator.runFor(Duration.ofSeconds(1));
+        run.killNodes(List.of("catalog-0", "worker-0"));
+        run.replaceDisk("catalog-0", Disk.OLD);
+        restartCatalogWithoutPendingDeltas(run);
+        assertThat(run.waitFor(commit)).isTrue();
+    }
+
+    /**
+     * Only worker-4 applies a commit that the catalog then loses. Its coordinator times out and aborts the write, and
+     * worker-4 returns during the next election, before any other commit.
+     */
+    private static void recoverAbortedCommit(RecoveryRun run) {
+        long writeId = beginWrite(run, "worker-0");
+        run.saveDisks();
+        run.addPartition(
+                "catalog-0 to all but worker-4",
+                (sender, receiver) -> sender.equals("catalog-0") && !receiver.equals("worker-4"));
+        CompletableFuture<CommitResult> commit =
+                run.workload.commitRow(run.cluster.getService("worker-0"), writeId, true);
+        run.simulator.runFor(Duration.ofMillis(500));
+        run.killNodes(List.of("catalog-0", "worker-4"));
+        run.replaceDisk("catalog-0", Disk.OLD);
+        assertThat(run.waitFor(commit)).isFalse();
+        restartCatalogWithoutPendingDeltas(run);
+        run.simulator.runFor(Duration.ofSeconds(4));
+        run.killNodes(List.of("catalog-0"));
+        run.startNodes(List.of("catalog-0", "worker-4"));
+        run.simulator.runFor(RECOVERY_TIME);
+    }
+
+    /** Only worker-0 follows a new leader, and asks it for a write id. Two old catalog disks then undo that election. */
+    private static void loseEpoch(RecoveryRun run) {
+        run.isolateNodes(List.of("worker-1", "worker-2", "worker-3", "worker-4"));
+        List<String> leaderNames = run.cluster.catalog.names.stream()
+                .filter(name -> run.cluster.catalog.getReplica(name).getLeaderTerm() != 0)
+                .toList();
+        run.killNodes(leaderNames);
+        run.simulator.runFor(RECOVERY_TIME);
+        run.startNodes(leaderNames);
+        run.simulator.runFor(RECOVERY_TIME);
+        CompletableFuture<Long> lostWriteId =
+                run.cluster.getService("worker-0").submitWriteStart(true, MetadataService.TIMEOUT);
+        boolean hasBegun = run.waitFor(lostWriteId);
+        run.isolateNodes(List.of("worker-0"));
+        run.killNodes(run.cluster.catalog.names);
+        run.replaceDisk("catalog-0", Disk.OLD);
+        run.replaceDisk("catalog-1", Disk.OLD);
+        run.healNetwork();
+        run.isolateNodes(List.of("worker-0"));
+        run.startNodes(List.of("catalog-0", "catalog-1"));
+        run.simulator.runFor(RECOVERY_TIME);
+        long writeId = beginWrite(run, "worker-1");
+        if (hasBegun && writeId == lostWriteId.join()) {
+            run.workload.violations.add("two open writes have the id " + writeId);
+        }
+    }
+
+    private static long beginWrite(RecoveryRun run, String workerName) {
+        CompletableFuture<Long> writeId =
+                run.cluster.getService(workerName).submitWriteStart(true, MetadataService.TIMEOUT);
+        run.waitFor(writeId);
+        return writeId.join();
+    }
+
+    /** A partition holds back messages, so it must outlast the connections that carry them. */
+    private static void restartCatalogWithoutPendingDeltas(RecoveryRun run) {
+        run.simulator.runFor(Duration.ofMillis(7500));
+        run.healNetwork();
+        run.startNodes(run.cluster.catalog.names);
     }
 
     /** The operator accepts the loss, and the intact worker then keeps its side of the fork through a restart. */

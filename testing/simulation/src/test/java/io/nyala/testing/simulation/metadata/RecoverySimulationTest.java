@@ -66,6 +66,9 @@ class RecoverySimulationTest {
         "REMOVED_WITNESS_APPLIES_NOTHING, ISOLATED_WITNESS_REMOVED, without the acknowledged",
         "RECOVERY_INVALIDATES_REPORTS, WITNESS_REVERTS_AFTER_ITS_REPORT, without the acknowledged",
         "PURGE_WAITS_FOR_WITNESSES, UNACKNOWLEDGED_COMPACTION_IS_LOST, deleted the file",
+        "DELETION_WAITS_FOR_DURABLE_ABORT, ABORT_IS_LOST_BEFORE_THE_COMMIT, deleted the file",
+        "DELETION_WAITS_FOR_DURABLE_ABORT, LOST_COMMIT_RETURNS_AFTER_ITS_ABORT, deleted the file",
+        "WRITE_ID_WAITS_FOR_DURABLE_EPOCH, EPOCH_WITH_AN_OPEN_WRITE_IS_LOST, two open writes",
     })
     void plantedDefectIsFound(FenceRule disabledRule, RecoveryScenario scenario, String expectedViolation) {
         Set<FenceRule> rules = EnumSet.complementOf(EnumSet.of(disabledRule));

@@ -115,7 +115,7 @@ final class RecoveryWorkload implements AutoCloseable {
 
     CompletableFuture<CommitResult> startAppend(String workerName, boolean sync) {
         WorkerMetadataService service = cluster.getService(workerName);
-        return service.submitWriteStart(MetadataService.TIMEOUT)
+        return service.submitWriteStart(sync, MetadataService.TIMEOUT)
                 .thenCompose(writeId -> commitRow(service, writeId, sync));
     }
 
@@ -139,7 +139,7 @@ final class RecoveryWorkload implements AutoCloseable {
         if (!files.isEmpty()) {
             DataFile replaced = cluster.simulator.chooseElement(files);
             WorkerMetadataService service = cluster.getService(workerName);
-            service.submitWriteStart(MetadataService.TIMEOUT)
+            service.submitWriteStart(false, MetadataService.TIMEOUT)
                     .thenCompose(writeId -> service.submitCommit(
                             List.of(new Change.ReplaceFiles(
                                     TABLE_ID,
@@ -153,7 +153,7 @@ final class RecoveryWorkload implements AutoCloseable {
 
     void startAbortedWrite(String workerName) {
         WorkerMetadataService service = cluster.getService(workerName);
-        service.submitWriteStart(MetadataService.TIMEOUT).thenAccept(writeId -> {
+        service.submitWriteStart(true, MetadataService.TIMEOUT).thenAccept(writeId -> {
             storeFile(writeId, nextRow++);
             service.abortWrite(writeId);
         });
