@@ -111,7 +111,21 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /** Replaces the attributes of those of fileIds that are still in the table. */
     record SetFileAttributes(int tableId, List<Long> fileIds, List<FileAttributes> attributes) implements Request {}
 
-    /** Compaction: a serialization failure unless every removed file is still in the table. Row totals must be equal. */
+    /** A serialization failure unless every one of fileIds, which must not be empty, is still in the table. */
+    record DeleteFiles(int tableId, List<Long> fileIds) implements Request {}
+
+    /**
+     * Adds to the FileLocks until writeId is closed. A serialization failure if one of the files has left the table, or
+     * another write has locked it.
+     *
+     * @param fileIds empty for all present and future files of the table
+     */
+    record LockFiles(long writeId, int tableId, List<Long> fileIds) implements Request {}
+
+    /** States, for the detection of deadlocks, that writeId waits for holderWriteId until its next LockFiles. */
+    record AwaitLock(long writeId, long holderWriteId) implements Request {}
+
+    /** Compaction: a serialization failure unless every removed file is unlocked and still in the table. Row totals must be equal. */
     record ReplaceFiles(int tableId, List<Long> removedFileIds, List<NewFile> addedFiles) implements Request {}
 
     /**

@@ -1,8 +1,10 @@
 package io.nyala.metadata;
 
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.NodeIdentity;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -107,4 +109,9 @@ public interface MetadataSnapshot {
 
     /** Returns the writes that have begun and are not closed. */
     Set<Long> getOpenWriteIds();
+
+    /** Returns the coordinator of each open write. */
+    NavigableMap<Long, NodeIdentity> getOpenWrites();
+
+    FileLocks getFileLocks();
 }

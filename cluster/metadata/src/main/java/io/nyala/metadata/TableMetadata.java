@@ -19,6 +19,9 @@ public non-sealed interface TableMetadata extends Relation {
     /** Returns the files whose partition values equal valuesByColumnId, where NULL equals NULL. */
     List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId);
 
+    /** Returns those of fileIds that are in the table. */
+    List<DataFile> findFilesById(List<Long> fileIds);
+
     boolean hasFiles(PartitionSelection selection);
 
     long countRows(PartitionSelection selection);

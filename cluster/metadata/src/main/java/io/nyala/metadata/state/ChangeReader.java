@@ -87,6 +87,9 @@ public final class ChangeReader {
             case SET_FILE_ATTRIBUTES ->
                 new Change.SetFileAttributes(
                         in.readInt(), in.readList(in::readLong), FileAttributes.decodeList(in.readBytes()));
+            case DELETE_FILES -> new Change.DeleteFiles(in.readInt(), in.readList(in::readLong));
+            case LOCK_FILES -> new Change.LockFiles(in.readLong(), in.readInt(), in.readList(in::readLong));
+            case AWAIT_LOCK -> new Change.AwaitLock(in.readLong(), in.readLong());
             case RECORD_MERGE -> in.readMerge();
             case REPLACE_FILES -> new Change.ReplaceFiles(in.readInt(), in.readList(in::readLong), readFiles());
             case RECORD_LABEL -> new Change.RecordLabel(in.readInt(), in.readString());

@@ -127,6 +127,9 @@ public final class ChangeWriter {
                         c.baseVersion(),
                         c.baseHorizon(),
                         c.baseRowCount());
+            case Change.DeleteFiles c -> List.of(ChangeTag.DELETE_FILES, c.tableId(), c.fileIds());
+            case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
+            case Change.AwaitLock c -> List.of(ChangeTag.AWAIT_LOCK, c.writeId(), c.holderWriteId());
             case Change.SetFileAttributes c ->
                 List.of(
                         ChangeTag.SET_FILE_ATTRIBUTES,

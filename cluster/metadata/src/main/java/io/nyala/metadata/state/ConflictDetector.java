@@ -36,6 +36,20 @@ record ConflictDetector(MetadataState state) {
         }
     }
 
+    void verifyFiles(int tableId, List<Long> fileIds) {
+        TableState table = state.requireTable(tableId);
+        if (table.findFilesById(fileIds).size() != fileIds.size()) {
+            throw createConflict("a concurrent change of the same rows of table \"" + table.getName() + "\"");
+        }
+    }
+
+    void verifyLock(Change.LockFiles lock) {
+        verifyFiles(lock.tableId(), lock.fileIds());
+        if (state.fileLocks.findHolder(lock).isPresent()) {
+            throw createConflict("a lock of another transaction");
+        }
+    }
+
     void verifyTables(Change.VerifyTables change) {
         Set<Integer> tableIds = Set.copyOf(change.tableIds());
         state.getTables()

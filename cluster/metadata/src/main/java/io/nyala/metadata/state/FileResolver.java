@@ -13,7 +13,6 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.vector.Values;
@@ -81,11 +80,10 @@ record FileResolver(MetadataState state, int featureLevel, Consumer<Change> oper
 
     void replaceFiles(Change.ReplaceFiles change) {
         TableState table = state.requireTable(change.tableId());
-        List<DataFile> removedFiles = change.removedFileIds().isEmpty()
-                ? List.of()
-                : table.selectFiles(FileSelector.ofFileIds(change.removedFileIds()));
+        List<DataFile> removedFiles = table.findFilesById(change.removedFileIds());
         if (removedFiles.isEmpty()
-                || removedFiles.size() != change.removedFileIds().size()) {
+                || removedFiles.size() != change.removedFileIds().size()
+                || state.fileLocks.isAnyLocked(table.getId(), change.removedFileIds())) {
             throw ConflictDetector.createConflict(table);
         }
         long removedRowCount =

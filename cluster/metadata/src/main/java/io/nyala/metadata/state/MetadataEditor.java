@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.PartitionSelection;
 import io.nyala.metadata.WorkerLifecycle;
@@ -95,6 +96,19 @@ public final class MetadataEditor {
             }
             case Change.RecordImport record -> applyOperation(removeKnownImports(record));
             case Change.ReplaceFiles replace -> resolver.replaceFiles(replace);
+            case Change.DeleteFiles delete -> {
+                detector.verifyFiles(delete.tableId(), delete.fileIds());
+                applyOperation(new Operation.RemoveFiles(delete.tableId(), delete.fileIds()));
+            }
+            case Change.LockFiles lock -> {
+                checkWriteIsOpen(lock.writeId());
+                detector.verifyLock(lock);
+                applyOperation(lock);
+            }
+            case Change.AwaitLock wait -> {
+                checkWriteIsOpen(wait.writeId());
+                applyOperation(wait);
+            }
             default -> applyOperation(change);
         }
     }
@@ -148,7 +162,10 @@ public final class MetadataEditor {
                         record.tableId(),
                         state.getImportedFiles(record.tableId()).appendEntries(record.entries()));
             case Change.SetExtension set -> new ExtensionEditor(state).setExtension(set);
+            case Change.LockFiles lock -> state.fileLocks = state.fileLocks.addLock(lock);
+            case Change.AwaitLock wait -> state.fileLocks = state.fileLocks.addWait(wait);
             case Change.AddFiles _,
+                    Change.DeleteFiles _,
                     Change.OverwritePartitions _,
                     Change.VerifyRows _,
                     Change.VerifyTables _,
@@ -201,6 +218,7 @@ public final class MetadataEditor {
         state.nextWriteId = state.lineage.epochs().getLast().firstWriteId();
         if (start.forced()) {
             state.openWrites = TreePMap.empty();
+            state.fileLocks = FileLocks.EMPTY;
         }
     }
 
@@ -217,11 +235,16 @@ public final class MetadataEditor {
         return new Change.RecordImport(change.tableId(), newEntries, false);
     }
 
-    private void closeWrite(long writeId) {
+    private void checkWriteIsOpen(long writeId) {
         if (!state.openWrites.containsKey(writeId)) {
             throw new NyalaException(
                     SqlState.SERIALIZATION_FAILURE, "write " + writeId + " has been aborted, and its files deleted");
         }
+    }
+
+    private void closeWrite(long writeId) {
+        checkWriteIsOpen(writeId);
+        state.fileLocks = state.fileLocks.releaseLocks(writeId);
         state.openWrites = state.openWrites.minus(writeId);
         deletions.add(new FileDeletion.ClosedWrite(writeId, addedFileIds));
     }

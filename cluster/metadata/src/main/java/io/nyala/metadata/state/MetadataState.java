@@ -7,6 +7,7 @@ import io.nyala.metadata.Extensions;
 import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.FileIds;
+import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.Grant;
 import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.Manifest;
@@ -74,6 +75,7 @@ public final class MetadataState implements MetadataSnapshot {
     TreePMap<Long, Retirement> retirements = TreePMap.empty();
     TreePMap<Integer, ImportedFiles> importedFiles = TreePMap.empty();
     TreePMap<Long, List<Operation.RecordMerge>> merges = TreePMap.empty();
+    FileLocks fileLocks = FileLocks.EMPTY;
     KeyLog commitIds = new KeyLog(List.of(), 128, 256);
     KeyLog labels = new KeyLog(List.of(), 1024, 1024);
 
@@ -115,6 +117,7 @@ public final class MetadataState implements MetadataSnapshot {
         retirements = base.retirements;
         importedFiles = base.importedFiles;
         merges = base.merges;
+        fileLocks = base.fileLocks;
         commitIds = base.commitIds;
         labels = base.labels;
     }
@@ -177,7 +180,12 @@ public final class MetadataState implements MetadataSnapshot {
         return witnesses;
     }
 
-    /** Returns the coordinator of each open write. */
+    @Override
+    public FileLocks getFileLocks() {
+        return fileLocks;
+    }
+
+    @Override
     public NavigableMap<Long, NodeIdentity> getOpenWrites() {
         return openWrites;
     }

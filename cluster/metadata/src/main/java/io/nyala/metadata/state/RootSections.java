@@ -3,6 +3,7 @@ package io.nyala.metadata.state;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Extensions;
+import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
@@ -24,6 +25,8 @@ final class RootSections {
     private static final int LINEAGE = 4;
     private static final int MERGES = 5;
     private static final int IMPORTED_FILES = 6;
+    private static final int FILE_LOCKS = 10;
+    private static final int LOCK_WAITS = 11;
 
     private RootSections() {}
 
@@ -39,6 +42,10 @@ final class RootSections {
                 state.lineage.encode(),
                 MERGES,
                 encodeField(state.merges),
+                FILE_LOCKS,
+                ChangeWriter.encodeChanges(state.fileLocks.locks()),
+                LOCK_WAITS,
+                ChangeWriter.encodeChanges(state.fileLocks.waits()),
                 IMPORTED_FILES,
                 encodeField(collectImportChunkIds(state)));
     }
@@ -57,6 +64,12 @@ final class RootSections {
                 state.importedFiles = TreePMap.from(in.readMap(
                         in::readInt,
                         () -> new ImportedFiles(in.readList(() -> Blob.requireBlob(blobs, in.readBlobId())))));
+            case FILE_LOCKS ->
+                state.fileLocks =
+                        new FileLocks(decodeChanges(section, Change.LockFiles.class), state.fileLocks.waits());
+            case LOCK_WAITS ->
+                state.fileLocks =
+                        new FileLocks(state.fileLocks.locks(), decodeChanges(section, Change.AwaitLock.class));
             default -> {}
         }
     }
@@ -82,6 +95,10 @@ final class RootSections {
         extensions
                 .valuesByTag()
                 .forEach((tag, value) -> editor.setExtension(new Change.SetExtension(objectId, tag, value, null)));
+    }
+
+    private static <T extends Change> List<T> decodeChanges(ByteString section, Class<T> type) {
+        return ChangeReader.decodeChanges(section).stream().map(type::cast).toList();
     }
 
     private static ByteString encodeField(Object field) {

@@ -116,6 +116,11 @@ final class TableState implements TableMetadata {
     }
 
     @Override
+    public List<DataFile> findFilesById(List<Long> fileIds) {
+        return fileIds.isEmpty() ? List.of() : selectFiles(FileSelector.ofFileIds(fileIds));
+    }
+
+    @Override
     public boolean hasFiles(PartitionSelection selection) {
         FileSelector selector = createSelector(selection);
         return manifestList.blobs().stream()

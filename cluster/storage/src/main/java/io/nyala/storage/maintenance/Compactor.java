@@ -60,8 +60,12 @@ final class Compactor {
         }
     }
 
-    /** The commit is refused if one of files has left the table meanwhile. */
+    /** The commit is refused if one of files has been locked or has left the table meanwhile. */
     private void mergeFiles(MetadataSnapshot snapshot, TableMetadata table, List<DataFile> files) {
+        List<Long> fileIds = files.stream().map(DataFile::fileId).toList();
+        if (snapshot.getFileLocks().isAnyLocked(table.getId(), fileIds)) {
+            return;
+        }
         long writeId = peers.metadata().beginWrite();
         List<NewFile> merged;
         try {
@@ -72,7 +76,7 @@ final class Compactor {
             peers.metadata().abortWrite(writeId);
             throw StorageErrors.convertWriteError(e);
         }
-        List<Long> fileIds = files.stream().map(DataFile::fileId).toList();
+
         peers.metadata()
                 .commitChanges(
                         List.of(new Change.ReplaceFiles(table.getId(), fileIds, merged)), List.of(writeId), true);

@@ -8,11 +8,14 @@ import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.SystemColumns;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,15 +37,26 @@ final class ColumnSource {
     private @Nullable Object constantValue;
     private long formerReadByteCount;
 
+    /** The index in the file of the open row group's first row. */
+    private long firstRowIndex;
+
     ColumnSource(ScanColumn column) {
         this.column = column;
         this.type = column.column().type();
     }
 
-    /** @param schema null only for a partition key column */
+    void setFirstRowIndex(long rowIndex) {
+        firstRowIndex = rowIndex;
+    }
+
+    /** @param schema null only for a column that is not stored */
     void openFile(ScanSplit split, @Nullable FileSchema schema) {
         if (column.partitionKeyIndex() >= 0) {
             setConstant(split.file().partitionValues().get(column.partitionKeyIndex()));
+            return;
+        }
+        if (SystemColumns.isSystemColumn(column)) {
+            setConstant(split.file().fileId());
             return;
         }
         String name = split.mapping().findName(column.tableColumnId());
@@ -65,7 +79,9 @@ final class ColumnSource {
         if (constant == null) {
             return getReader().getBounds(rowGroup);
         }
-        return ValueBounds.ofValue(constantValue);
+        return column.tableColumnId() == SystemColumns.ROW_INDEX
+                ? ValueBounds.UNKNOWN
+                : ValueBounds.ofValue(constantValue);
     }
 
     List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {
@@ -92,6 +108,11 @@ final class ColumnSource {
     }
 
     Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
+        if (column.tableColumnId() == SystemColumns.ROW_INDEX) {
+            long[] rowIndexes = new long[selectedCount];
+            Arrays.setAll(rowIndexes, index -> firstRowIndex + firstRow + selectedRows[index]);
+            return new LongVector(rowIndexes, null, selectedCount);
+        }
         return constant == null
                 ? getReader().readRows(firstRow, selectedRows, selectedCount)
                 : new ConstantVector(constant, selectedCount);

@@ -170,6 +170,13 @@ final class RowGroupScanner {
         }
     }
 
+    /** @param rowIndex the index in the file of the first row that is opened next */
+    void setFirstRowIndex(long rowIndex) {
+        for (ColumnSource column : columns) {
+            column.setFirstRowIndex(rowIndex);
+        }
+    }
+
     boolean hasRows() {
         return nextRow < endRow;
     }

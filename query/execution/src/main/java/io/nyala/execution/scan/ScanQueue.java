@@ -4,6 +4,7 @@ import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.plan.SystemColumns;
 import io.nyala.storage.FileStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class ScanQueue implements SourceFactory {
         this.program = program;
         this.context = context;
         splits = program.selectSplits(allSplits, context.getEvaluationContext());
-        readsFiles = program.scanColumns.stream().anyMatch(column -> column.partitionKeyIndex() < 0);
+        readsFiles = program.scanColumns.stream().anyMatch(SystemColumns::isStored);
         context.addToCounter("files", splits.size());
         if (splits.size() < allSplits.size()) {
             context.addToCounter("files pruned", allSplits.size() - splits.size());

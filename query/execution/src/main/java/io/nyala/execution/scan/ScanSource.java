@@ -29,6 +29,9 @@ final class ScanSource implements Source {
     private @Nullable CompletableFuture<OpenFile> pendingFile;
     private @Nullable OpenFile file;
     private CompletableFuture<?> pendingRead = Pipeline.READY;
+    /** The index in the file of the first row of rowGroups. */
+    private long nextRowIndex;
+
     private long diskWaitCount;
     private boolean isFinished;
 
@@ -49,8 +52,9 @@ final class ScanSource implements Source {
                 if (rowGroups.isEmpty() && !openNextPiece()) {
                     return null;
                 } else if (!rowGroups.isEmpty()) {
+                    getScanner().setFirstRowIndex(nextRowIndex);
                     getScanner().openRowGroup(rowGroups.element());
-                    rowGroups.remove();
+                    nextRowIndex += rowGroups.remove().rowCount();
                 }
             }
             return getScanner().hasRows() ? getScanner().readBatch() : null;
@@ -98,6 +102,7 @@ final class ScanSource implements Source {
         boolean isSameFile = file != null && piece != null && piece.split() == next.split();
         piece = next;
         if (!queue.readsFiles()) {
+            getScanner().setFirstRowIndex(next.firstRow());
             getScanner().openPartitionRows(next.split(), (int) (next.endRow() - next.firstRow()));
             return true;
         }
@@ -108,6 +113,7 @@ final class ScanSource implements Source {
         long firstRow = 0;
         for (RowGroup rowGroup : current.footer().rowGroups()) {
             if (firstRow >= next.firstRow() && firstRow < next.endRow()) {
+                nextRowIndex = rowGroups.isEmpty() ? firstRow : nextRowIndex;
                 rowGroups.add(rowGroup);
             }
             firstRow += rowGroup.rowCount();

@@ -22,7 +22,9 @@ import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.SortKey;
+import io.nyala.plan.SystemColumns;
 import io.nyala.vector.Batch;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;
@@ -112,7 +114,8 @@ public final class PartitionPruner {
     private PrunedScan prunePartitions(TableScan scan) {
         Set<Column> keyColumns = new HashSet<>();
         for (ScanColumn column : scan.columns()) {
-            if (column.partitionKeyIndex() >= 0 && context.isEnabled(OptionalRule.PRUNE_PARTITIONS)) {
+            if ((column.partitionKeyIndex() >= 0 || column.tableColumnId() == SystemColumns.FILE_ID)
+                    && context.isEnabled(OptionalRule.PRUNE_PARTITIONS)) {
                 keyColumns.add(column.column());
             }
         }
@@ -154,22 +157,20 @@ public final class PartitionPruner {
         List<FileSelection> selections = new ArrayList<>();
         for (Manifest manifest : table.getManifests()) {
             for (int index : evaluator.getUsedColumnIndexes()) {
-                bounds[index] = ColumnBounds.ofPartitionKey(
-                                manifest,
-                                keyColumns.get(index).partitionKeyIndex(),
-                                columns.get(index).type())
-                        .getManifestBounds();
+                bounds[index] = SystemColumns.isSystemColumn(keyColumns.get(index))
+                        ? ValueBounds.UNKNOWN
+                        : ColumnBounds.ofPartitionKey(
+                                        manifest,
+                                        keyColumns.get(index).partitionKeyIndex(),
+                                        columns.get(index).type())
+                                .getManifestBounds();
             }
             BoundsEvaluator.Outcome outcome = evaluator.evaluateCondition(bounds);
             if (outcome == BoundsEvaluator.Outcome.EVERY_ROW) {
                 selections.add(FileSelection.ofManifest(manifest));
             } else if (outcome == BoundsEvaluator.Outcome.UNKNOWN) {
                 Vector[] keys = new Vector[columns.size()];
-                Arrays.setAll(
-                        keys,
-                        index -> manifest.getKeyVector(
-                                keyColumns.get(index).partitionKeyIndex(),
-                                columns.get(index).type()));
+                Arrays.setAll(keys, index -> readKeyVector(manifest, keyColumns.get(index)));
                 int fileCount = manifest.getFileCount();
                 int[] fileIndexes = new int[fileCount];
                 int selectedCount = rowFilter.filterRows(
@@ -180,5 +181,16 @@ public final class PartitionPruner {
             }
         }
         return selections;
+    }
+
+    /** @param column a partition key column, or the file id */
+    private static Vector readKeyVector(Manifest manifest, ScanColumn column) {
+        if (!SystemColumns.isSystemColumn(column)) {
+            return manifest.getKeyVector(
+                    column.partitionKeyIndex(), column.column().type());
+        }
+        long[] fileIds = new long[manifest.getFileCount()];
+        Arrays.setAll(fileIds, manifest::getFileId);
+        return new LongVector(fileIds, null, fileIds.length);
     }
 }

@@ -7,6 +7,7 @@ import io.nyala.metadata.bounds.ColumnBounds;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.SystemColumns;
 
 /** @param usesStoredBounds if false, only partition key columns have bounds */
 record ScanBounds(TableMetadata table, TableScan scan, boolean usesStoredBounds) {
@@ -21,7 +22,7 @@ record ScanBounds(TableMetadata table, TableScan scan, boolean usesStoredBounds)
             return ColumnBounds.ofPartitionKey(
                     manifest, column.partitionKeyIndex(), column.column().type());
         }
-        return usesStoredBounds
+        return usesStoredBounds && SystemColumns.isStored(column)
                 ? ColumnBounds.ofStoredColumn(
                         table, manifest, column.tableColumnId(), column.column().type())
                 : ColumnBounds.UNKNOWN;
