@@ -79,6 +79,31 @@ class DiskRulesTest {
         }
     }
 
+    /** Without a worker there is no evidence for giving up the intact log, so only its replica can be elected. */
+    @Test
+    void twoEmptyReplicasElectTheOneThatKeptRunning() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3).startAll(1)) {
+            int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            addPartitions(cluster, tableId, 0, WRITE_COUNT);
+            int leaderIndex = cluster.waitForLeader();
+            List<Integer> followerIndexes = List.of((leaderIndex + 1) % 3, (leaderIndex + 2) % 3);
+            cluster.stopWorker(0);
+            FileUtils.deleteFully(cluster.getWorkerDirectory(0));
+            for (int index : followerIndexes) {
+                cluster.stopCatalog(index);
+                FileUtils.deleteFully(cluster.getCatalogDirectory(index));
+            }
+
+            for (int index : followerIndexes) {
+                cluster.startCatalog(index);
+            }
+            cluster.startWorker(0);
+
+            TestTables.addPartitions(cluster.getWorker(0), tableId, 100, 1, true);
+            assertCatalogHasFiles(cluster, tableId, WRITE_COUNT + 1);
+        }
+    }
+
     @Test
     void thirdReplicaJoinsALeaderThatDoesNotServeYet() throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 3).startAll(5)) {

@@ -77,8 +77,13 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkMayVote(barrier, request);
+        // Ratis ignores a vote whose last entry shows an empty log, so two empty replicas could never elect the intact
+        // one. The VotingBarrier has already made that vote safe.
         return RequestVoteReplyProto.parseFrom(
-                sendRequest(RaftMessages.REQUEST_VOTE, request.getServerRequest(), request));
+                        sendRequest(RaftMessages.REQUEST_VOTE, request.getServerRequest(), request))
+                .toBuilder()
+                .clearLastEntry()
+                .build();
     }
 
     @Override
