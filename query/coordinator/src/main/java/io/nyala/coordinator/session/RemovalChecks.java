@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.PartitionSelection;
@@ -109,6 +111,7 @@ final class RemovalChecks {
             int tableId,
             PartitionSelection selection,
             boolean replacesRows) {
+        committedSnapshot.findTable(tableId).ifPresent(table -> checkNotReplaced(committedSnapshot, table));
         TableRead read = firstReadsByTableId.get(tableId);
         MetadataSnapshot base = read == null ? committedSnapshot : read.snapshot();
         if (base.findTable(tableId).isPresent()) {
@@ -118,6 +121,26 @@ final class RemovalChecks {
             }
             checks.add(new Check(changeIndex, verification, replacesRows || read != null));
         }
+    }
+
+    /** Throws if the transaction has read another table under the name that a concurrent commit has since given to table. */
+    private void checkNotReplaced(MetadataSnapshot committedSnapshot, Relation table) {
+        String schemaName =
+                committedSnapshot.findSchema(table.getSchemaId()).orElseThrow().name();
+        firstReadsByTableId.forEach((readTableId, read) -> {
+            boolean hadSameName = read.snapshot()
+                    .findSchema(schemaName)
+                    .flatMap(schema -> read.snapshot().findRelation(schema.id(), table.getName()))
+                    .filter(relation -> relation.getId() == readTableId)
+                    .isPresent();
+            if (hadSameName && readTableId != table.getId()) {
+                throw new NyalaException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "could not serialize access due to the concurrent replacement of table \""
+                                        + table.getName() + "\"")
+                        .withHint("The transaction might succeed if retried.");
+            }
+        });
     }
 
     private static List<Integer> listTableIds(MetadataSnapshot snapshot, int schemaId) {

@@ -2,6 +2,7 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -147,6 +148,21 @@ class TransactionTest extends ClientTestBase {
 
         assertFails("COMMIT", "40001");
 
+        assertThat(query("SELECT n FROM t ORDER BY n")).containsExactly("1", "3");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRemovals")
+    void statementDoesNotEraseATableThatReplacedTheOneOfTheFirstRead(String sql) throws SQLException {
+        execute("INSERT INTO t VALUES (1, 1)", "BEGIN", "SELECT * FROM t");
+        LocalCluster.executeSql(other, """
+                CREATE TABLE rebuilt (n int, part int) PARTITIONED BY (part);
+                INSERT INTO rebuilt VALUES (1, 1), (3, 1); DROP TABLE t; ALTER TABLE rebuilt RENAME TO t""");
+        execute("SELECT * FROM t");
+
+        assertFails(sql.replace("SCHEMA_NAME", schemaName), "40001");
+
+        execute("ROLLBACK");
         assertThat(query("SELECT n FROM t ORDER BY n")).containsExactly("1", "3");
     }
 
