@@ -91,8 +91,8 @@ public interface MetadataSnapshot {
     /** Returns the files that have left their tables and have no deletion record yet. */
     List<Manifest> getRetiredManifests();
 
-    /** Whether workerName has left the replica set, and the deletion record for its copies is still to come. */
-    boolean isReleasePending(int replicaSetId, String workerName);
+    /** Returns the workers that have left the replica set, and for whose copies the deletion record is still to come. */
+    List<String> listReleasedWorkers(int replicaSetId);
 
     /** Returns ACTIVE for an unknown name. */
     WorkerLifecycle getWorkerLifecycle(String workerName);

@@ -331,10 +331,12 @@ public final class MetadataState implements MetadataSnapshot {
     }
 
     @Override
-    public boolean isReleasePending(int replicaSetId, String workerName) {
-        FileDeletion.ReleasedReplicas released = new FileDeletion.ReleasedReplicas(replicaSetId, workerName);
+    public List<String> listReleasedWorkers(int replicaSetId) {
         return retirements.values().stream()
-                .anyMatch(retirement -> retirement.replicas().contains(released));
+                .flatMap(retirement -> retirement.replicas().stream())
+                .filter(released -> released.replicaSetId() == replicaSetId)
+                .map(FileDeletion.ReleasedReplicas::workerName)
+                .toList();
     }
 
     @Override

@@ -206,7 +206,7 @@ final class FileDeleter {
 
     private boolean isSetRetained(MetadataSnapshot snapshot, int setId) {
         return snapshot.getReplicaSet(setId).workerNames().contains(peers.getLocalName())
-                || snapshot.isReleasePending(setId, peers.getLocalName());
+                || snapshot.listReleasedWorkers(setId).contains(peers.getLocalName());
     }
 
     /** Returns whether enough members of set confirm files. One that lacks a file may fetch it from this worker. */

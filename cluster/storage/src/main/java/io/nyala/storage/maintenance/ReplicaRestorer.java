@@ -15,11 +15,12 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces this worker's bad replicas with copies from the other members of their replica sets. That changes no
+ * Replaces this worker's bad replicas with copies from the other current and former members of their replica sets. That changes no
  * metadata, so it works while the catalog is down.
  */
 final class ReplicaRestorer {
@@ -72,8 +73,12 @@ final class ReplicaRestorer {
 
     /** Returns an error message for each of files, all of one replica set, that could not be restored. */
     private List<String> restoreFiles(List<DataFile> files, MetadataSnapshot snapshot) {
-        List<String> sourceNames =
-                snapshot.getReplicaSet(files.getFirst().replicaSetId()).workerNames();
+        int setId = files.getFirst().replicaSetId();
+        List<String> sourceNames = Stream.concat(
+                        snapshot.getReplicaSet(setId).workerNames().stream(),
+                        snapshot.listReleasedWorkers(setId).stream())
+                .distinct()
+                .toList();
         try {
             Futures.awaitResult(copier.requestCopies(
                     peers.getLocalName(), files.stream().map(FileIdentity::of).toList(), sourceNames, CopyMode.REPAIR));

@@ -1,0 +1,26 @@
+package io.nyala.storage.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.storage.TestWorkers;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaRestorerTest {
+    @Test
+    void restoresFromAFormerMemberDuringItsGracePeriod(@TempDir Path root) throws InterruptedException {
+        try (TestWorkers workers = new TestWorkers(root, "a", "b", "c")) {
+            long fileId = workers.addFile("a", "b", "c");
+            workers.moveSet(0, "a", "b");
+            List.of("a", "b").forEach(workers::restartWithEmptyDisk);
+            TestWorkers.Worker worker = workers.getWorker("a");
+            worker.suspects().addFile(fileId);
+
+            new ReplicaRestorer(worker.peers(), worker.copier(), worker.suspects()).restoreReplicas();
+
+            assertThat(workers.findHolders(fileId)).containsExactly("a", "c");
+        }
+    }
+}
