@@ -45,6 +45,11 @@ final class NodeCommand {
             }
             setLifecycle(connection, name, "removed");
             System.out.println("Removed " + name + ".");
+            if (!state.equals("alive")) {
+                System.out.println(
+                        "Stop " + name
+                                + " if it is only cut off: removed workers that reach only each other may answer reads from old metadata.");
+            }
         }
     }
 
