@@ -7,6 +7,8 @@ import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedValues;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.ValueCodec;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
@@ -123,10 +125,13 @@ public final class StatisticsCollector {
                     continue;
                 }
                 sketch.update(hash);
-                if (minimumRow < 0 || Values.compareRows(vector, column.type(), row, minimumRow) < 0) {
+                if (vector instanceof NestedVector) {
+                    continue;
+                }
+                if (minimumRow < 0 || Values.compareRows(vector, row, vector, minimumRow) < 0) {
                     minimumRow = row;
                 }
-                if (maximumRow < 0 || Values.compareRows(vector, column.type(), row, maximumRow) > 0) {
+                if (maximumRow < 0 || Values.compareRows(vector, row, vector, maximumRow) > 0) {
                     maximumRow = row;
                 }
             }
@@ -172,7 +177,9 @@ public final class StatisticsCollector {
                 }
                 return hash;
             }
-            return Values.hashValue(vector.getValue(column.type(), row));
+            return vector instanceof NestedVector
+                    ? NestedValues.hashRow(vector, row)
+                    : Values.hashValue(vector.getValue(column.type(), row));
         }
     }
 }

@@ -13,10 +13,12 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Struct;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reads and writes Parquet with DuckDB. Values travel as text, and are boxed as TypeKind documents. */
 final class DuckDbOracle {
@@ -40,8 +42,7 @@ final class DuckDbOracle {
             while (result.next()) {
                 List<Object> row = new ArrayList<>();
                 for (FileColumn.Supported column : columns) {
-                    Object value = result.getObject(row.size() + 1);
-                    row.add(parseValue(value instanceof Array array ? array.getArray() : value, column.getType()));
+                    row.add(parseValue(result.getObject(row.size() + 1), column.getType()));
                 }
                 rows.add(row);
             }
@@ -50,8 +51,17 @@ final class DuckDbOracle {
     }
 
     private static String formatAsText(String operand, DataType type) {
+        if (type.kind() == TypeKind.STRUCT) {
+            return IntStream.range(0, type.children().size())
+                    .mapToObj(index -> "'f" + index + "': "
+                            + formatAsText(
+                                    "struct_extract(%s, '%s')".formatted(operand, type.getFieldName(index)),
+                                    type.getChildType(index)))
+                    .collect(Collectors.joining(", ", "if(" + operand + " IS NULL, NULL, {", "})"));
+        }
         String template = switch (type.kind()) {
             case ARRAY -> "list_transform(%s, lambda x: " + formatAsText("x", type.getElementType()) + ")";
+            case MAP -> "list_transform(map_entries(%s), lambda x: " + formatAsText("x", type.getElementType()) + ")";
             case REAL, DOUBLE -> "%s::DOUBLE";
             case BYTEA -> "hex(%s)";
             case DATE -> "(%s - DATE '1970-01-01')";
@@ -61,14 +71,17 @@ final class DuckDbOracle {
                         + " + minute(%1$s) * 60000000 + microsecond(%1$s))";
             default -> "%s";
         };
-        return "(" + template.formatted(operand) + (type.kind() == TypeKind.ARRAY ? ")" : ")::VARCHAR");
+        return "(" + template.formatted(operand) + (type.children().isEmpty() ? ")::VARCHAR" : ")");
     }
 
-    private static Object parseValue(Object value, DataType type) {
-        if (value instanceof Object[] elements) {
-            return Arrays.stream(elements)
-                    .map(element -> parseValue(element, type.getElementType()))
-                    .toList();
+    private static Object parseValue(Object value, DataType type) throws SQLException {
+        if (value != null && !type.children().isEmpty()) {
+            List<Object> items = new ArrayList<>();
+            for (Object item :
+                    value instanceof Array array ? (Object[]) array.getArray() : ((Struct) value).getAttributes()) {
+                items.add(parseValue(item, type.getChildType(items.size())));
+            }
+            return items;
         }
         if (!(value instanceof String text)) {
             return null;

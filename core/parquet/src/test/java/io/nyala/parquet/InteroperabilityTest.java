@@ -20,7 +20,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Files of other writers give the values that DuckDB reads from them, and DuckDB reads ours. */
 class InteroperabilityTest {
     static final Path PYARROW_DIRECTORY = Path.of("src/test/resources/pyarrow");
+    static final Path NESTED_DIRECTORY = Path.of("src/test/resources/pyarrow-nested");
 
     /** The data files of the apache/parquet-testing repository, if they are beside the checkout. */
     private static final Path PUBLIC_DIRECTORY =
@@ -84,25 +84,35 @@ class InteroperabilityTest {
         assertThat(DuckDbOracle.readRows(path, columns))
                 .isEqualTo(rows.stream()
                         .map(row -> columns.stream()
-                                .map(column -> row.get(column.chunkIndex()))
+                                .map(column ->
+                                        row.get(column.listLeaves().getFirst().chunkIndex()))
                                 .toList())
                         .toList());
         verifyStatistics(input);
     }
 
-    @Test
-    void describesNestedColumnsAndReadsTheOthers() throws Exception {
-        Path path = directory.resolve("nested.parquet");
-        DuckDbOracle.executeSql("COPY (SELECT {'x': 1, 'y': 2} AS point, MAP {1: 2} AS pairs, [[1]] AS matrix,"
-                + " [{'x': 1}] AS points, 7 AS id) TO '" + path + "'");
-        ParquetInput input = new MemoryInput(Files.readAllBytes(path));
-        assertThat(FooterParser.readFooter(input).schema().columns())
-                .startsWith(
-                        new FileColumn.Unsupported("point", "a struct"),
-                        new FileColumn.Unsupported("pairs", "a map"),
-                        new FileColumn.Unsupported("matrix", "a list of nested values"),
-                        new FileColumn.Unsupported("points", "a list of nested values"));
-        assertThat(TestFiles.readRows(input)).containsExactly(List.of(7L));
+    @ParameterizedTest
+    @CsvSource({"V1,0.2,5000", "V2,0,30"})
+    void exchangesNestedColumnsWithDuckDb(String version, double nullFraction, int distinctCount) throws Exception {
+        Path ownPath = directory.resolve("nyala.parquet");
+        List<List<Object>> rows =
+                RandomValues.createRows(RandomValues.NESTED_TYPES, 20_000, distinctCount, nullFraction);
+        TestFiles.writeRows(ownPath, RandomValues.NESTED_TYPES, rows);
+        Path rewrittenPath = directory.resolve("duckdb.parquet");
+        DuckDbOracle.executeSql("COPY (FROM '%s') TO '%s' (PARQUET_VERSION %s, ROW_GROUP_SIZE 12000)"
+                .formatted(ownPath, rewrittenPath, version));
+        for (Path path : List.of(ownPath, rewrittenPath)) {
+            ParquetInput input = new MemoryInput(Files.readAllBytes(path));
+            assertThat(TestFiles.readRows(input)).isEqualTo(rows);
+            RoundTripTest.verifyRandomSelections(input, rows);
+            verifyStatistics(input);
+        }
+    }
+
+    @TestFactory
+    Stream<DynamicTest> readsNestedFilesOfPyarrow() throws IOException {
+        return listFiles(NESTED_DIRECTORY).stream()
+                .map(path -> DynamicTest.dynamicTest(path.getFileName().toString(), () -> verifyFile(path, path)));
     }
 
     static List<Path> listFiles(Path root) throws IOException {
@@ -117,10 +127,8 @@ class InteroperabilityTest {
         try (ChannelInput input = new ChannelInput(path)) {
             List<FileColumn.Supported> columns = TestFiles.getSupportedColumns(FooterParser.readFooter(input));
             List<List<Object>> rows = TestFiles.readRows(input);
-            if (columns.isEmpty()) {
-                assertThat(path.getParent()).hasFileName("nested");
-                return;
-            }
+            assertThat(columns)
+                    .hasSameSizeAs(FooterParser.readFooter(input).schema().columns());
             assertThat(rows).isEqualTo(DuckDbOracle.readRows(reference, columns));
             RoundTripTest.verifyRandomSelections(input, rows);
             verifyStatistics(input);

@@ -18,8 +18,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,24 @@ class ReaderFuzzTest {
         Path ownFile = directory.resolve("own.parquet");
         TestFiles.writeRows(ownFile, RandomValues.TYPES, RandomValues.createRows(60, 9, 0.2));
         seeds.add(Files.readAllBytes(ownFile));
+        verifyMutations(seeds);
+    }
+
+    @Test
+    void mutatedNestedFilesFailCleanly() throws IOException {
+        List<byte[]> seeds = new ArrayList<>();
+        Path ownFile = directory.resolve("own.parquet");
+        List<Path> foreignPaths = InteroperabilityTest.listFiles(InteroperabilityTest.NESTED_DIRECTORY);
+        for (int index = 0; index < RandomValues.NESTED_TYPES.size(); index++) {
+            List<DataType> types = List.of(RandomValues.NESTED_TYPES.get(index));
+            TestFiles.writeRows(ownFile, types, RandomValues.createRows(types, 60, 9, 0.2));
+            seeds.add(Files.readAllBytes(ownFile));
+            seeds.add(Files.readAllBytes(foreignPaths.get(index % foreignPaths.size())));
+        }
+        verifyMutations(seeds);
+    }
+
+    private static void verifyMutations(List<byte[]> seeds) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         int errorCount = 0;
         for (int seed = 0; seed < CASE_COUNT; seed++) {
@@ -96,7 +116,13 @@ class ReaderFuzzTest {
 
     private static void readEverything(ParquetInput input) {
         ParquetFooter footer = FooterParser.readFooter(input);
-        for (FileColumn.Supported column : TestFiles.getSupportedColumns(footer)) {
+        Deque<FileColumn.Supported> pendingColumns = new ArrayDeque<>(TestFiles.getSupportedColumns(footer));
+        while (!pendingColumns.isEmpty()) {
+            FileColumn.Supported column = pendingColumns.remove();
+            DataType structType = column.getType().findInnerStruct();
+            if (structType != null) {
+                structType.fieldNames().forEach(name -> pendingColumns.add(column.selectField(name)));
+            }
             ColumnReader reader = new ColumnReader(column, column.getType());
             for (RowGroup rowGroup : footer.rowGroups()) {
                 assertThat(reader.getBounds(rowGroup)).isNotNull();

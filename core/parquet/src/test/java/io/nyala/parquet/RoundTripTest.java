@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,30 +102,77 @@ class RoundTripTest {
         ParquetFooter footer = FooterParser.readFooter(input);
         List<FileColumn.Supported> columns = TestFiles.getSupportedColumns(footer);
         Random random = new Random(1);
-        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            DataType type = columns.get(columnIndex).getType();
-            ColumnReader reader = new ColumnReader(columns.get(columnIndex), type);
-            int groupStart = 0;
-            for (RowGroup rowGroup : footer.rowGroups()) {
-                reader.openRowGroup(input, rowGroup, false);
-                for (int firstRow = 0; firstRow < rowGroup.rowCount(); ) {
-                    int rowCount = Math.min(rowGroup.rowCount() - firstRow, 1 << random.nextInt(15));
-                    double density = Math.pow(random.nextDouble() * 1.2, 4);
-                    int[] selectedRows = IntStream.range(0, rowCount)
-                            .filter(_ -> random.nextDouble() < density)
-                            .toArray();
-                    Vector vector = selectedRows.length == 0
-                            ? null
-                            : reader.readRows(firstRow, selectedRows, selectedRows.length);
-                    for (int index = 0; index < selectedRows.length; index++) {
-                        assertThat(vector.getValue(type, index))
-                                .isEqualTo(rows.get(groupStart + firstRow + selectedRows[index])
-                                        .get(columnIndex));
-                    }
-                    firstRow += rowCount;
-                }
-                groupStart += rowGroup.rowCount();
+        for (int index = 0; index < columns.size(); index++) {
+            int columnIndex = index;
+            verifyColumnAndFields(
+                    input,
+                    columns.get(index),
+                    rows.stream().map(row -> row.get(columnIndex)).toList(),
+                    random);
+        }
+    }
+
+    private static void verifyColumnAndFields(
+            ParquetInput input, FileColumn.Supported column, List<Object> values, Random random) {
+        DataType type = column.getType();
+        verifySelections(input, column, values, random);
+        DataType structType = type.findInnerStruct();
+        if (structType != null) {
+            for (String name : Stream.concat(structType.fieldNames().stream(), Stream.of("absent field"))
+                    .toList()) {
+                verifyColumnAndFields(
+                        input,
+                        column.selectField(name),
+                        values.stream()
+                                .map(value -> selectField(value, type, name))
+                                .toList(),
+                        random);
             }
+        }
+    }
+
+    private static Object selectField(Object value, DataType type, String name) {
+        if (!(value instanceof List<?> items)) {
+            return null;
+        }
+        return switch (type.kind()) {
+            case ARRAY ->
+                items.stream()
+                        .map(item -> selectField(item, type.getElementType(), name))
+                        .toList();
+            case MAP ->
+                items.stream()
+                        .map(item -> (List<?>) item)
+                        .map(entry -> Arrays.asList(
+                                entry.getFirst(), selectField(entry.getLast(), type.getValueType(), name)))
+                        .toList();
+            default ->
+                type.fieldNames().contains(name) ? items.get(type.fieldNames().indexOf(name)) : null;
+        };
+    }
+
+    private static void verifySelections(
+            ParquetInput input, FileColumn.Supported column, List<Object> values, Random random) {
+        DataType type = column.getType();
+        ColumnReader reader = new ColumnReader(column, type);
+        int groupStart = 0;
+        for (RowGroup rowGroup : FooterParser.readFooter(input).rowGroups()) {
+            reader.openRowGroup(input, rowGroup, false);
+            for (int firstRow = 0; firstRow < rowGroup.rowCount(); ) {
+                int rowCount = Math.min(rowGroup.rowCount() - firstRow, 1 << random.nextInt(15));
+                double density = Math.pow(random.nextDouble() * 1.2, 4);
+                int[] selectedRows = IntStream.range(0, rowCount)
+                        .filter(_ -> random.nextDouble() < density)
+                        .toArray();
+                Vector vector =
+                        selectedRows.length == 0 ? null : reader.readRows(firstRow, selectedRows, selectedRows.length);
+                for (int index = 0; index < selectedRows.length; index++) {
+                    assertThat(vector.getValue(type, index))
+                            .isEqualTo(values.get(groupStart + firstRow + selectedRows[index]));
+                }
+                firstRow += rowCount;
+            }
+            groupStart += rowGroup.rowCount();
         }
     }
 }

@@ -36,4 +36,14 @@ public final class ArrayGather {
         }
         return hasNull ? result : null;
     }
+
+    /** Returns a new mask of the rows that are true in left or in right. */
+    public static boolean[] combineMasks(boolean[] left, boolean[] right, int rowCount) {
+        boolean[] result = new boolean[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            result[row] = left[row];
+            result[row] |= right[row];
+        }
+        return result;
+    }
 }

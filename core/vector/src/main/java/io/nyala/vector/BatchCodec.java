@@ -19,6 +19,8 @@ public final class BatchCodec {
     static final byte OBJECT_TAG = 4;
     static final byte DICTIONARY_TAG = 5;
     static final byte CONSTANT_TAG = 6;
+    static final byte LIST_TAG = 7;
+    static final byte STRUCT_TAG = 8;
 
     private BatchCodec() {}
 

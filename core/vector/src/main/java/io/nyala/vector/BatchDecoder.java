@@ -3,6 +3,7 @@ package io.nyala.vector;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class BatchDecoder {
     /** Bounds the allocation for a column, which precedes the reading of its values. */
     private static final int MAX_ROW_COUNT = 1 << 24;
+
+    private static final int MAX_ELEMENT_COUNT = Integer.MAX_VALUE / Long.BYTES;
 
     private final ByteBuffer input;
     private byte[] blockBytes = new byte[0];
@@ -60,8 +63,26 @@ final class BatchDecoder {
                 }
                 yield new ObjectVector(values.toArray(), nulls, rowCount);
             }
+            case BatchCodec.LIST_TAG -> readLists(nulls, rowCount);
+            case BatchCodec.STRUCT_TAG -> {
+                FlatVector[] fields = new FlatVector[Objects.checkIndex(input.getInt(), input.remaining() + 1)];
+                Arrays.setAll(fields, _ -> readFlatVector(input.get(), rowCount));
+                yield new StructVector(fields, nulls, rowCount);
+            }
             default -> throw new IllegalArgumentException("unknown vector tag " + tag);
         };
+    }
+
+    private ListVector readLists(boolean @Nullable [] nulls, int rowCount) {
+        int[] lengths = readIndexes(rowCount, MAX_ELEMENT_COUNT);
+        long maxElementCount =
+                Math.clamp((long) input.remaining() * IntegerBlockWriter.BLOCK_SIZE, MAX_ROW_COUNT, MAX_ELEMENT_COUNT);
+        int elementCount =
+                (int) Objects.checkIndex(Arrays.stream(lengths).asLongStream().sum(), maxElementCount + 1);
+        if (blockBytes.length < IntegerBlockWriter.getMaxBytes(elementCount)) {
+            blockBytes = new byte[IntegerBlockWriter.getMaxBytes(elementCount)];
+        }
+        return ListVector.ofLengths(readFlatVector(input.get(), elementCount), lengths, nulls, rowCount);
     }
 
     private boolean[] readNulls(int rowCount) {

@@ -39,7 +39,9 @@ final class BatchEncoder {
 
     private void writeDictionaryVector(DictionaryVector vector, int rowCount) {
         FlatVector dictionary = vector.dictionary();
-        boolean hasWideValues = dictionary instanceof BytesVector || dictionary instanceof ObjectVector;
+        boolean hasWideValues = dictionary instanceof BytesVector
+                || dictionary instanceof ObjectVector
+                || dictionary instanceof NestedVector;
         if (!hasWideValues || dictionary.size() > 4L * rowCount) {
             writeFlatVector(vector.toFlat(), rowCount);
             return;
@@ -102,6 +104,19 @@ final class BatchEncoder {
                 Arrays.setAll(values, row -> vector.isNull(row) ? null : vector.values()[row]);
                 ByteString bytes = ValueCodec.encodeValue(Arrays.asList(values));
                 bytes.copyTo(reserveBytes(4L + bytes.size()).putInt(bytes.size()));
+            }
+            case ListVector vector -> {
+                ListVector lists = vector.compactElements(rowCount);
+                writeHeader(BatchCodec.LIST_TAG, lists.nulls(), rowCount);
+                writeInts(lists.lengths(), rowCount);
+                writeFlatVector(lists.elements(), lists.elements().size());
+            }
+            case StructVector vector -> {
+                writeHeader(BatchCodec.STRUCT_TAG, vector.nulls(), rowCount);
+                reserveBytes(Integer.BYTES).putInt(vector.fields().length);
+                for (FlatVector field : vector.fields()) {
+                    writeFlatVector(field, rowCount);
+                }
             }
         }
     }

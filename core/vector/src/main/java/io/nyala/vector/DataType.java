@@ -3,17 +3,26 @@ package io.nyala.vector;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An SQL type.
  *
  * @param precision the digit count of NUMERIC or the maximum length of VARCHAR and CHAR; 0 means unconstrained
- * @param children the element type of ARRAY, or the field types of RECORD
- * @param fieldNames one name per field of a RECORD, or empty if its fields are anonymous
+ * @param children the element type of ARRAY, the entry type of MAP, or the field types of RECORD and STRUCT
+ * @param fieldNames one name per field, or empty for a RECORD whose fields are anonymous
  */
 public record DataType(TypeKind kind, int precision, int scale, List<DataType> children, List<String> fieldNames) {
     public static final int MAX_LONG_PRECISION = 18;
     public static final int MAX_PRECISION = 38;
+
+    /** The most structs, arrays and maps that may enclose a scalar. */
+    public static final int MAX_NESTING_DEPTH = 64;
+
+    public static final int MAX_FIELD_COUNT = 1600;
 
     public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
     public static final DataType SMALLINT = of(TypeKind.SMALLINT);
@@ -58,14 +67,37 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
     }
 
     public static DataType ofArray(DataType elementType) {
-        return new DataType(TypeKind.ARRAY, 0, 0, List.of(elementType));
+        return new DataType(TypeKind.ARRAY, 0, 0, List.of(elementType)).checkDepth();
     }
 
     public static DataType ofRecord(List<DataType> fieldTypes) {
         return new DataType(TypeKind.RECORD, 0, 0, List.copyOf(fieldTypes));
     }
 
-    /** Returns this array or record type with other element or field types. */
+    /** Throws unless there are 1 to MAX_FIELD_COUNT fields, whose names differ after Names.normalizeName. */
+    public static DataType ofStruct(List<String> fieldNames, List<DataType> fieldTypes) {
+        if (fieldNames.isEmpty() || fieldNames.size() > MAX_FIELD_COUNT) {
+            throw new NyalaException(
+                    SqlState.TOO_MANY_COLUMNS, "a struct must have between 1 and " + MAX_FIELD_COUNT + " fields");
+        }
+        String repeatedName = Names.findRepeatedName(fieldNames);
+        if (repeatedName != null) {
+            throw new NyalaException(
+                    SqlState.DUPLICATE_COLUMN, "struct field \"" + repeatedName + "\" specified more than once");
+        }
+        return new DataType(TypeKind.STRUCT, 0, 0, List.copyOf(fieldTypes), List.copyOf(fieldNames)).checkDepth();
+    }
+
+    /** Throws unless canBeMapKey(keyType). */
+    public static DataType ofMap(DataType keyType, DataType valueType) {
+        if (!keyType.canBeMapKey()) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "the keys of a map cannot have type " + keyType);
+        }
+        DataType entryType = new DataType(TypeKind.STRUCT, 0, 0, List.of(keyType, valueType), List.of("key", "value"));
+        return new DataType(TypeKind.MAP, 0, 0, List.of(entryType)).checkDepth();
+    }
+
+    /** Returns this type with other element, entry or field types. */
     public DataType withChildren(List<DataType> newChildren) {
         return new DataType(kind, 0, 0, List.copyOf(newChildren), fieldNames);
     }
@@ -77,6 +109,56 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
 
     public DataType getElementType() {
         return children.getFirst();
+    }
+
+    public DataType getKeyType() {
+        return getElementType().children.getFirst();
+    }
+
+    public DataType getValueType() {
+        return getElementType().children.getLast();
+    }
+
+    /** Returns the type of the item at index in a boxed array, map, record or struct. */
+    public DataType getChildType(int index) {
+        return children.get(kind.physicalType == PhysicalType.LIST ? 0 : index);
+    }
+
+    /** Whether this is a struct, a map, or an array of those or of arrays. The text form of such a value is JSON. */
+    public boolean isNested() {
+        return kind == TypeKind.ARRAY ? !getElementType().kind.isInCatalog() : !kind.isInCatalog();
+    }
+
+    /** Returns this struct, or the struct that is reached through array elements and map values. */
+    public @Nullable DataType findInnerStruct() {
+        return switch (kind) {
+            case STRUCT -> this;
+            case ARRAY -> getElementType().findInnerStruct();
+            case MAP -> getValueType().findInnerStruct();
+            default -> null;
+        };
+    }
+
+    /** Returns the type of a field of this record or of the inner struct, within the arrays and maps around that. */
+    public DataType selectFieldType(int fieldIndex) {
+        return switch (kind) {
+            case ARRAY -> ofArray(getElementType().selectFieldType(fieldIndex));
+            case MAP -> ofMap(getKeyType(), getValueType().selectFieldType(fieldIndex));
+            default -> children.get(fieldIndex);
+        };
+    }
+
+    public boolean canBeMapKey() {
+        return children.isEmpty() && !kind.isJson() && kind != TypeKind.RECORD;
+    }
+
+    /** Whether this type, or an element or field at any depth, has a kind that satisfies predicate. */
+    public boolean containsKind(Predicate<TypeKind> predicate) {
+        boolean isFound = predicate.test(kind);
+        for (DataType child : children) {
+            isFound |= child.containsKind(predicate);
+        }
+        return isFound;
     }
 
     /** Whether this is numeric(p,s), whose vectors hold unscaled integers. */
@@ -92,19 +174,48 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
         return kind.physicalType;
     }
 
+    /** Returns the OID that clients see, which is that of json for a nested type. */
     public int getOid() {
+        if (isNested()) {
+            return TypeKind.JSON.getOid();
+        }
         return kind == TypeKind.ARRAY ? getElementType().kind.getArrayOid() : kind.getOid();
     }
 
-    /** Returns the name that PostgreSQL's format_type prints. */
+    /** Returns the name that PostgreSQL's format_type prints, or the syntax of a nested type. */
     @Override
     public String toString() {
         if (kind == TypeKind.ARRAY) {
-            return getElementType() + "[]";
+            return getElementType().kind == TypeKind.ARRAY
+                    ? "array(" + getElementType() + ")"
+                    : getElementType() + "[]";
+        } else if (kind == TypeKind.MAP) {
+            return "map(" + getKeyType() + ", " + getValueType() + ")";
+        } else if (kind == TypeKind.STRUCT) {
+            return IntStream.range(0, children.size())
+                    .mapToObj(index -> Names.quoteFieldName(fieldNames.get(index)) + " " + children.get(index))
+                    .collect(Collectors.joining(", ", "struct(", ")"));
         }
         if (precision == 0) {
             return kind.getSqlName();
         }
         return kind.getSqlName() + "(" + precision + (kind == TypeKind.NUMERIC ? "," + scale : "") + ")";
+    }
+
+    private DataType checkDepth() {
+        if (computeDepth() > MAX_NESTING_DEPTH) {
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a type is nested more than " + MAX_NESTING_DEPTH + " levels deep");
+        }
+        return this;
+    }
+
+    private int computeDepth() {
+        int depth = 0;
+        for (DataType child : children) {
+            depth = Math.max(depth, child.computeDepth() + (kind == TypeKind.MAP ? 0 : 1));
+        }
+        return depth;
     }
 }

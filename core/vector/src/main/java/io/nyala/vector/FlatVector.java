@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A vector with one array entry per row. The entry of a NULL row is unspecified but safe to read. */
 public sealed interface FlatVector extends Vector
-        permits LongVector, DoubleVector, Int128Vector, BytesVector, ObjectVector {
+        permits LongVector, DoubleVector, Int128Vector, BytesVector, ObjectVector, NestedVector {
     /** Returns true at each NULL row, or null if there is none. */
     boolean @Nullable [] nulls();
 

@@ -6,5 +6,7 @@ public enum PhysicalType {
     DOUBLE,
     INT128,
     BYTES,
-    OBJECT
+    OBJECT,
+    LIST,
+    STRUCT
 }

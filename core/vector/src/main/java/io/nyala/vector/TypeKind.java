@@ -41,12 +41,12 @@ public enum TypeKind {
     /** String in the canonical lower-case form. */
     UUID("uuid", "uuid", 2950, 2951, PhysicalType.BYTES),
     JSON("json", "json", 114, 199, PhysicalType.BYTES),
-    /** String in the form that PostgreSQL prints. It occurs in expressions only, and cannot be compared. */
+    /** String in the form that PostgreSQL prints. It cannot be compared. */
     JSONB("jsonb", "jsonb", 3802, 3807, PhysicalType.BYTES),
     /** List of nullable boxed elements; one dimension, with lower bound 1. */
-    ARRAY("anyarray", "anyarray", 2277, 0, PhysicalType.OBJECT),
+    ARRAY("anyarray", "anyarray", 2277, 0, PhysicalType.LIST),
     /** List of nullable boxed fields. */
-    RECORD("record", "record", 2249, 2287, PhysicalType.OBJECT),
+    RECORD("record", "record", 2249, 2287, PhysicalType.STRUCT),
     /** An untyped string literal or NULL, before coercion. */
     UNKNOWN("unknown", "unknown", 705, 0, PhysicalType.BYTES),
     NAME("name", "name", 19, 1003, PhysicalType.BYTES),
@@ -56,7 +56,11 @@ public enum TypeKind {
     REGCLASS("regclass", "regclass", 2205, 2210, PhysicalType.LONG),
     REGTYPE("regtype", "regtype", 2206, 2211, PhysicalType.LONG),
     REGNAMESPACE("regnamespace", "regnamespace", 4089, 4090, PhysicalType.LONG),
-    REGPROC("regproc", "regproc", 24, 1008, PhysicalType.LONG);
+    REGPROC("regproc", "regproc", 24, 1008, PhysicalType.LONG),
+    /** List of nullable boxed fields. PostgreSQL has neither this kind nor MAP, and clients never see their OIDs. */
+    STRUCT("struct", "struct", 9901, 0, PhysicalType.STRUCT),
+    /** List of entries in stored order. An entry is a List of a key other than NULL and a nullable value. */
+    MAP("map", "map", 9902, 0, PhysicalType.LIST);
 
     private static final Map<Integer, TypeKind> KINDS_BY_OID =
             Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(TypeKind::getOid, kind -> kind));
@@ -111,5 +115,10 @@ public enum TypeKind {
 
     public boolean isCharacter() {
         return this == TEXT || this == VARCHAR || this == CHAR || this == NAME;
+    }
+
+    /** Whether pg_type has a row for a single value of this kind. */
+    public boolean isInCatalog() {
+        return this != ARRAY && this != STRUCT && this != MAP;
     }
 }

@@ -34,24 +34,30 @@ public final class Values {
         return Double.compare(left + 0.0, right + 0.0);
     }
 
-    /** Orders two rows of vector that are not NULL. */
-    public static int compareRows(FlatVector vector, DataType type, int left, int right) {
-        if (vector instanceof LongVector longs) {
-            return Long.compare(longs.values()[left], longs.values()[right]);
-        } else if (vector instanceof DoubleVector doubles) {
-            return compareDoubles(doubles.values()[left], doubles.values()[right]);
-        } else if (vector instanceof BytesVector bytes) {
-            int[] starts = bytes.starts();
-            int[] lengths = bytes.lengths();
+    /** Orders two entries of vectors of one type, whether or not they are NULL. NULL elements and fields sort last. */
+    public static int compareRows(FlatVector left, int leftRow, FlatVector right, int rightRow) {
+        if (left instanceof LongVector longs) {
+            return Long.compare(longs.values()[leftRow], ((LongVector) right).values()[rightRow]);
+        } else if (left instanceof DoubleVector doubles) {
+            return compareDoubles(doubles.values()[leftRow], ((DoubleVector) right).values()[rightRow]);
+        }
+        if (left instanceof BytesVector bytes && right instanceof BytesVector other) {
+            int start = bytes.starts()[leftRow];
+            int otherStart = other.starts()[rightRow];
             return Arrays.compareUnsigned(
                     bytes.data(),
-                    starts[left],
-                    starts[left] + lengths[left],
-                    bytes.data(),
-                    starts[right],
-                    starts[right] + lengths[right]);
+                    start,
+                    start + bytes.lengths()[leftRow],
+                    other.data(),
+                    otherStart,
+                    otherStart + other.lengths()[rightRow]);
+        } else if (left instanceof Int128Vector wide && right instanceof Int128Vector other) {
+            int order = Long.compare(wide.getHigh(leftRow), other.getHigh(rightRow));
+            return order != 0 ? order : Long.compareUnsigned(wide.low()[leftRow], other.low()[rightRow]);
+        } else if (left instanceof ObjectVector objects) {
+            return compareValues(objects.values()[leftRow], ((ObjectVector) right).values()[rightRow]);
         }
-        return compareValues(vector.getValue(type, left), vector.getValue(type, right));
+        return NestedValues.compareRows((NestedVector) left, leftRow, (NestedVector) right, rightRow);
     }
 
     public static int compareLists(List<?> left, List<?> right) {

@@ -7,7 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends values of one type to growing arrays. Confined to one thread. */
 public abstract sealed class VectorBuilder
-        permits LongVectorBuilder, DoubleVectorBuilder, Int128VectorBuilder, BytesVectorBuilder, ObjectVectorBuilder {
+        permits LongVectorBuilder,
+                DoubleVectorBuilder,
+                Int128VectorBuilder,
+                BytesVectorBuilder,
+                ObjectVectorBuilder,
+                ListVectorBuilder,
+                StructVectorBuilder {
     final DataType type;
     int size;
     int capacity;
@@ -25,6 +31,8 @@ public abstract sealed class VectorBuilder
             case INT128 -> new Int128VectorBuilder(type, initialCapacity);
             case BYTES -> new BytesVectorBuilder(type, initialCapacity);
             case OBJECT -> new ObjectVectorBuilder(type, initialCapacity);
+            case LIST -> new ListVectorBuilder(type, initialCapacity);
+            case STRUCT -> new StructVectorBuilder(type, initialCapacity);
         };
     }
 
@@ -32,7 +40,12 @@ public abstract sealed class VectorBuilder
         return size;
     }
 
-    public final void appendNull() {
+    /** Whether one value may take any number of bytes. */
+    public final boolean hasVariableWidth() {
+        return this instanceof BytesVectorBuilder || !type.children().isEmpty();
+    }
+
+    public void appendNull() {
         reserveRows(1);
         getOrCreateNulls()[size++] = true;
     }

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
@@ -24,7 +25,9 @@ class BatchCodecTest {
             DataType.DOUBLE,
             DataType.ofNumeric(38, 1),
             DataType.TEXT,
-            DataType.ofArray(DataType.BIGINT));
+            DataType.ofArray(DataType.BIGINT),
+            DataType.ofMap(
+                    DataType.TEXT, DataType.ofStruct(List.of("counts"), List.of(DataType.ofArray(DataType.BIGINT)))));
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 7, 9, 13, 14, 17, 32, 55, 56, 63})
@@ -106,7 +109,10 @@ class BatchCodecTest {
         for (int row = 0; row < rowCount; row++) {
             long value = (random.nextLong() >> (63 - bitCount)) * Integer.signum(bitCount);
             BigDecimal number = new BigDecimal(BigInteger.valueOf(value).shiftLeft(40), 1);
-            List<Object> values = Arrays.asList(value, value / 3.0, number, "é" + value, Arrays.asList(value, null));
+            List<Object> map =
+                    List.of(Arrays.asList("a", null), List.of("b", List.of(Collections.nCopies(row % 4, value))));
+            List<Object> values =
+                    Arrays.asList(value, value / 3.0, number, "é" + value, Arrays.asList(value, null), map);
             values.replaceAll(field -> random.nextInt(10) == 0 ? null : field);
             rows.add(values);
         }

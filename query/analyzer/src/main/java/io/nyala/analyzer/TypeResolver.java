@@ -54,7 +54,7 @@ final class TypeResolver {
     private static Map<String, DataType> createTypesByName() {
         Map<String, DataType> types = new HashMap<>();
         for (TypeKind kind : TypeKind.values()) {
-            if (!UNSUPPORTED_TYPES.contains(kind.getCatalogName())) {
+            if (kind.isInCatalog() && !UNSUPPORTED_TYPES.contains(kind.getCatalogName())) {
                 types.put(kind.getCatalogName(), DataType.of(kind));
                 types.put("_" + kind.getCatalogName(), DataType.ofArray(DataType.of(kind)));
             }

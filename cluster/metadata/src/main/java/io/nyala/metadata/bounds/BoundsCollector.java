@@ -99,9 +99,9 @@ public final class BoundsCollector {
             } else if (minimumRow < 0) {
                 minimumRow = row;
                 maximumRow = row;
-            } else if (Values.compareRows(vector, type, row, maximumRow) > 0) {
+            } else if (Values.compareRows(vector, row, vector, maximumRow) > 0) {
                 maximumRow = row;
-            } else if (Values.compareRows(vector, type, row, minimumRow) < 0) {
+            } else if (Values.compareRows(vector, row, vector, minimumRow) < 0) {
                 minimumRow = row;
             }
         }

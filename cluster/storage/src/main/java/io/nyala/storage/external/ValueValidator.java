@@ -10,13 +10,12 @@ import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.Interval;
+import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.ObjectVector;
+import io.nyala.vector.StructVector;
 import io.nyala.vector.TypeKind;
-import io.nyala.vector.VectorBuilder;
 import java.math.BigInteger;
 import java.time.LocalDate;
-import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -55,19 +54,25 @@ public final class ValueValidator {
             for (int row = 0; row < vector.size(); row++) {
                 if (!vector.isNull(row)) {
                     validateText(name, type, bytes, row);
-                    if (type.kind() == TypeKind.JSON) {
+                    if (type.kind().isJson()) {
                         validateJson(name, bytes.getString(row));
                     }
                 }
             }
-        } else if (vector instanceof ObjectVector lists && type.kind() == TypeKind.ARRAY) {
-            VectorBuilder elements = VectorBuilder.create(type.getElementType(), vector.size());
-            for (int row = 0; row < vector.size(); row++) {
-                if (!vector.isNull(row)) {
-                    ((List<?>) lists.values()[row]).forEach(elements::appendValue);
+        } else if (vector instanceof ListVector lists) {
+            FlatVector elements = lists.compactElements(lists.size()).elements();
+            for (int row = 0; type.kind() == TypeKind.MAP && row < elements.size(); row++) {
+                if (((StructVector) elements).fields()[0].isNull(row)) {
+                    throw new NyalaException(
+                            SqlState.NULL_VALUE_NOT_ALLOWED, "a map in column \"" + name + "\" has a NULL key");
                 }
             }
-            validateVector(name, type.getElementType(), elements.build());
+            validateVector(name, type.getElementType(), elements);
+        } else if (vector instanceof StructVector structs) {
+            for (int index = 0; index < structs.fields().length; index++) {
+                validateVector(
+                        name + "." + type.getFieldName(index), type.getChildType(index), structs.getField(index));
+            }
         }
     }
 

@@ -79,6 +79,24 @@ public final class HybridDecoder {
         return sum;
     }
 
+    /** Consumes count values, and returns how many equal value, which is positive. */
+    public int skipAndCountValue(int value, int count) {
+        if (bitWidth == 1) {
+            return skipAndCountOnes(count);
+        }
+        int matchCount = 0;
+        for (int skippedCount = 0; skippedCount < count; ) {
+            int runCount = Math.min(count - skippedCount, getRunRemainder());
+            matchCount += !isPacked && repeatedValue == value ? runCount : 0;
+            for (int index = packedIndex; isPacked && index < packedIndex + runCount; index++) {
+                matchCount += BitUnpacker.unpackValue(input.bytes, packedStart, bitWidth, index) == value ? 1 : 0;
+            }
+            advanceInRun(runCount);
+            skippedCount += runCount;
+        }
+        return matchCount;
+    }
+
     private int countOnes(int firstBit, int endBit) {
         int sum = 0;
         for (int bit = firstBit; bit < endBit; bit += 56) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pages of one column in one row group. All ranges lie within the file.
  *
+ * @param entryCount the number of values, NULLs and empty lists
  * @param nullCount -1 if unknown
  * @param minimum a PLAIN lower bound in the order of the logical type, or null if there is no trustworthy one
  * @param columnIndexLength 0 if there is no usable page index
@@ -14,6 +15,7 @@ public record ColumnChunk(
         long position,
         long length,
         long uncompressedLength,
+        long entryCount,
         CompressionCodec codec,
         long nullCount,
         byte @Nullable [] minimum,

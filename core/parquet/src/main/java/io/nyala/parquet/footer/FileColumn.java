@@ -1,35 +1,116 @@
 package io.nyala.parquet.footer;
 
+import static io.nyala.parquet.ParquetFormatException.checkFormat;
+
 import io.nyala.vector.DataType;
+import io.nyala.vector.Names;
 import java.time.ZoneId;
+import java.util.List;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
-/** A top-level column of a file. */
+/** A column of a file, or a part of a nested one. */
 public sealed interface FileColumn {
     String name();
 
-    /** @param description such as "a map" */
+    /** @param description such as "a malformed map" */
     record Unsupported(String name, String description) implements FileColumn {}
 
-    /**
-     * A scalar, or a list of scalars.
-     *
-     * @param chunkIndex the index among the column chunks of a row group
-     * @param valueLevel the definition level of a non-NULL scalar
-     * @param elementLevel the definition level from which a list has an element, or 0 if the column is no list
-     */
-    record Supported(String name, int chunkIndex, ScalarType scalar, int valueLevel, int elementLevel)
-            implements FileColumn {
-        public boolean isList() {
-            return elementLevel > 0;
+    /** A column that can be read. */
+    sealed interface Supported extends FileColumn {
+        /** Returns the SQL type that holds every value of the column. A part that is always NULL gets type text. */
+        default DataType getType() {
+            return getType(DataType.TEXT);
         }
 
-        /** Returns the SQL type that holds every value of the column. */
-        public DataType getType() {
-            return isList() ? DataType.ofArray(scalar.type()) : scalar.type();
+        /** @param nullType the type of the parts that are always NULL */
+        default DataType getType(DataType nullType) {
+            return switch (this) {
+                case Leaf leaf -> isAlwaysNull() ? nullType : leaf.scalar.type;
+                case Absent _ -> nullType;
+                case Struct struct ->
+                    DataType.ofStruct(
+                            struct.fieldNames,
+                            struct.fields.stream()
+                                    .map(field -> field.getType(nullType))
+                                    .toList());
+                case Repeated list -> {
+                    DataType elementType = list.element.getType(nullType);
+                    yield list.isMap
+                            ? DataType.ofMap(elementType.getChildType(0), elementType.getChildType(1))
+                            : DataType.ofArray(elementType);
+                }
+            };
+        }
+
+        default boolean isAlwaysNull() {
+            return this instanceof Absent
+                    || (this instanceof Leaf leaf && leaf.scalar.format == ValueFormat.ALWAYS_NULL);
+        }
+
+        /** Returns at least one leaf. */
+        default List<Leaf> listLeaves() {
+            return switch (this) {
+                case Leaf leaf -> List.of(leaf);
+                case Absent absent -> List.of(absent.sibling);
+                case Repeated list -> list.element.listLeaves();
+                case Struct struct ->
+                    struct.fields.stream()
+                            .flatMap(field -> field.listLeaves().stream())
+                            .toList();
+            };
+        }
+
+        /** Returns a field of this struct, or this list or map with that field in place of each struct. */
+        default Supported selectField(String fieldName) {
+            return switch (this) {
+                case Struct struct -> {
+                    int index = Names.findFieldIndex(struct.fieldNames, fieldName);
+                    yield index < 0 ? new Absent(fieldName, listLeaves().getFirst()) : struct.fields.get(index);
+                }
+                case Repeated list
+                when list.isMap && list.element instanceof Struct entry -> {
+                    List<Supported> sides = List.of(
+                            entry.fields.getFirst(), entry.fields.getLast().selectField(fieldName));
+                    yield new Repeated(
+                            list.name,
+                            list.presentLevel,
+                            true,
+                            new Struct(entry.name, entry.presentLevel, entry.fieldNames, sides));
+                }
+                case Repeated list ->
+                    new Repeated(list.name, list.presentLevel, false, list.element.selectField(fieldName));
+                case Leaf _, Absent _ -> {
+                    checkFormat(isAlwaysNull(), "a column is not a struct");
+                    yield this;
+                }
+            };
         }
     }
+
+    /**
+     * A scalar.
+     *
+     * @param chunkIndex the index among the column chunks of a row group
+     * @param valueLevel the definition level of a value that is not NULL
+     * @param repetitionLevel the number of lists and maps around the scalar
+     */
+    record Leaf(String name, int chunkIndex, ScalarType scalar, int valueLevel, int repetitionLevel)
+            implements Supported {}
+
+    /** @param presentLevel the definition level from which the struct is not NULL */
+    record Struct(String name, int presentLevel, List<String> fieldNames, List<Supported> fields)
+            implements Supported {}
+
+    /**
+     * A list, or a map, whose element is a Struct of a key and a value.
+     *
+     * @param presentLevel the definition level of an empty list. Elements have higher levels
+     */
+    record Repeated(String name, int presentLevel, boolean isMap, Supported element) implements Supported {}
+
+    /** A field that a struct in the file lacks. The levels of sibling give the shape of the lists around it. */
+    record Absent(String name, Leaf sibling) implements Supported {}
 
     /**
      * @param valueBytes the size of a physical value; 0 for BOOLEAN and BYTE_ARRAY

@@ -45,12 +45,7 @@ public final class FooterParser {
         hasSignedOrder = new boolean[schema.chunkCount()];
         for (FileColumn column : schema.columns()) {
             if (column instanceof FileColumn.Supported supported) {
-                Type type = supported.scalar().physicalType();
-                ValueFormat format = supported.scalar().format();
-                hasSignedOrder[supported.chunkIndex()] = type != Type.BYTE_ARRAY
-                        && type != Type.FIXED_LEN_BYTE_ARRAY
-                        && format != ValueFormat.UNSIGNED_32
-                        && format != ValueFormat.UNSIGNED_64;
+                supported.listLeaves().forEach(leaf -> hasSignedOrder[leaf.chunkIndex()] = isSigned(leaf.scalar()));
             }
         }
     }
@@ -78,6 +73,13 @@ public final class FooterParser {
         ThriftReader.parseStructure(metadata, window.getBytes(), window.getIndex(position), length);
         checkUnencrypted(metadata.isSetEncryption_algorithm());
         return new FooterParser(metadata, position, usesBloomFilters).createFooter();
+    }
+
+    private static boolean isSigned(FileColumn.ScalarType scalar) {
+        return scalar.physicalType() != Type.BYTE_ARRAY
+                && scalar.physicalType() != Type.FIXED_LEN_BYTE_ARRAY
+                && scalar.format() != ValueFormat.UNSIGNED_32
+                && scalar.format() != ValueFormat.UNSIGNED_64;
     }
 
     private static void checkUnencrypted(boolean isEncrypted) {
@@ -144,6 +146,7 @@ public final class FooterParser {
                 position,
                 column.getTotal_compressed_size(),
                 column.getTotal_uncompressed_size(),
+                Math.clamp(column.getNum_values(), 0, 1L << 48),
                 column.getCodec(),
                 statistics.isSetNull_count() ? statistics.getNull_count() : -1,
                 hasBounds || hasOldBounds

@@ -35,13 +35,15 @@ final class LogicalTypes {
         checkFormat(valueBytes > 0 || physicalType != Type.FIXED_LEN_BYTE_ARRAY, "a fixed length is not positive");
     }
 
-    /** @param extension the column's value under FormatExtensions.ENCODING_KEY_PREFIX */
+    /** @param extension the column's value under FormatExtensions.getEncodingKey */
     static @Nullable ScalarType resolveType(SchemaElement element, @Nullable String extension) {
         LogicalTypes types = new LogicalTypes(element);
         if (FormatExtensions.NUMERIC_TEXT.equals(extension)) {
             return types.createType(Type.BYTE_ARRAY, ValueFormat.NUMERIC_TEXT, DataType.NUMERIC);
         } else if (FormatExtensions.INTERVAL_16.equals(extension)) {
             return types.createFixedType(16, ValueFormat.INTERVAL_16, DataType.INTERVAL);
+        } else if (FormatExtensions.JSONB.equals(extension)) {
+            return types.createType(Type.BYTE_ARRAY, NATIVE, DataType.of(TypeKind.JSONB));
         }
         ScalarType annotated = element.isSetLogicalType() ? types.resolveLogicalType(element.getLogicalType()) : null;
         if (annotated != null) {

@@ -33,7 +33,7 @@ final class BloomFilterReader {
     }
 
     /** Returns null unless equal values of type come from equal physical values, which the type's vectors still hold. */
-    static @Nullable BloomFilterReader createReader(FileColumn.Supported column, DataType type, ReadBuffers buffers) {
+    static @Nullable BloomFilterReader createReader(FileColumn.Leaf column, DataType type, ReadBuffers buffers) {
         ScalarType scalar = column.scalar();
         DataType source = scalar.type();
         boolean isNumber = scalar.physicalType() == Type.INT32 || scalar.physicalType() == Type.INT64;
@@ -50,9 +50,7 @@ final class BloomFilterReader {
             case UUID -> true;
             default -> false;
         };
-        return isUsable && !column.isList() && scalar.hybridCalendarZone() == null
-                ? new BloomFilterReader(scalar, buffers)
-                : null;
+        return isUsable && scalar.hybridCalendarZone() == null ? new BloomFilterReader(scalar, buffers) : null;
     }
 
     /**

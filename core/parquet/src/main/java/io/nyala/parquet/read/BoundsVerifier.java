@@ -7,6 +7,8 @@ import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.StructVector;
+import io.nyala.vector.TypeKind;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;
 import io.nyala.vector.VectorBuilder;
@@ -22,6 +24,7 @@ public final class BoundsVerifier {
     private final DataType type;
     private final List<ValueBounds.OfPage> ranges;
     private final Predicate<FlatVector> bloomFilterTest;
+    private final List<BoundsVerifier> fieldVerifiers = new ArrayList<>();
     private int nextRow;
 
     public BoundsVerifier(ColumnReader reader, DataType type, ParquetInput input, RowGroup rowGroup) {
@@ -29,6 +32,12 @@ public final class BoundsVerifier {
         bloomFilterTest = values -> reader.mayContainAll(input, rowGroup, values);
         ranges = new ArrayList<>(reader.readPageBounds(input, rowGroup));
         ranges.add(new ValueBounds.OfPage(0, rowGroup.rowCount(), reader.getBounds(rowGroup)));
+        for (int index = 0;
+                type.kind() == TypeKind.STRUCT && index < type.children().size();
+                index++) {
+            fieldVerifiers.add(
+                    new BoundsVerifier(reader.createFieldReader(index), type.getChildType(index), input, rowGroup));
+        }
     }
 
     /** Returns whether the next rows of the chunk lie within their bounds, and are in its Bloom filter. */
@@ -38,6 +47,9 @@ public final class BoundsVerifier {
             int firstRow = Math.max(range.firstRow() - nextRow, 0);
             int endRow = Math.min(range.endRow() - nextRow, vector.size());
             isValid &= firstRow >= endRow || containsRows(range.bounds(), vector, firstRow, endRow);
+        }
+        for (int index = 0; index < fieldVerifiers.size(); index++) {
+            isValid &= fieldVerifiers.get(index).verifyRows(((StructVector) vector).getField(index));
         }
         nextRow += vector.size();
         return isValid;

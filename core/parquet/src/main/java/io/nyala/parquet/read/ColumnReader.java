@@ -7,7 +7,6 @@ import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.ColumnChunk;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.RowGroup;
-import io.nyala.parquet.footer.ValueFormat;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.TypeKind;
@@ -16,6 +15,7 @@ import io.nyala.vector.Vector;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +24,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnReader {
     private static final long TARGET_VECTOR_BYTES = 2 << 20;
+    /** The two levels and the value of one entry of a nested column. */
+    private static final long ENTRY_BYTES = 16;
 
     private final FileColumn.Supported column;
     private final DataType type;
-    private final ValueConverter converter;
-    private final StatisticsReader statistics;
+    private final List<LeafReader> leaves;
     private final NullMerger nullMerger;
-    private final ReadBuffers buffers = new ReadBuffers();
+    /** Null for a scalar, which alone has statistics. */
+    private final @Nullable NestedChunkReader nestedReader;
+
+    private final @Nullable StatisticsReader statistics;
     private final @Nullable BloomFilterReader bloomFilters;
-    private @Nullable PageReader pages;
     private @Nullable ChunkReader chunkReader;
 
     /** Throws DATATYPE_MISMATCH unless canRead(column, type). */
@@ -42,8 +45,7 @@ public final class ColumnReader {
 
     /** @param requiresExactValues whether nanoseconds, and Julian leap days that no longer exist, are errors */
     public ColumnReader(FileColumn.Supported column, DataType type, boolean requiresExactValues) {
-        ValueConverter found = findConverter(column, type);
-        if (found == null) {
+        if (!canRead(column, type)) {
             throw new NyalaException(
                     SqlState.DATATYPE_MISMATCH,
                     "column \"%s\" has type %s in the file, which type %s cannot hold exactly"
@@ -51,15 +53,43 @@ public final class ColumnReader {
         }
         this.column = column;
         this.type = type;
-        converter = requiresExactValues ? found.requireExactValues() : found;
-        statistics = new StatisticsReader(column, type, found);
         nullMerger = new NullMerger(type);
-        bloomFilters = BloomFilterReader.createReader(column, type, buffers);
+        if (column instanceof FileColumn.Leaf leaf) {
+            nestedReader = null;
+            leaves = List.of(new LeafReader(leaf, type, requiresExactValues));
+            statistics = new StatisticsReader(
+                    leaf, type, Objects.requireNonNull(ValueConverter.findConverter(leaf.scalar(), type)));
+            bloomFilters = BloomFilterReader.createReader(leaf, type, leaves.getFirst().buffers);
+        } else {
+            nestedReader = new NestedChunkReader(column, type, requiresExactValues);
+            leaves = nestedReader.listLeaves();
+            statistics = null;
+            bloomFilters = null;
+        }
     }
 
-    /** Whether type holds every value of column exactly, apart from a maximum length. */
+    /** Whether type holds every value of column exactly, apart from a maximum length and from fields that it lacks. */
     public static boolean canRead(FileColumn.Supported column, DataType type) {
-        return findConverter(column, type) != null;
+        return type.equals(chooseReadType(column, type));
+    }
+
+    /** Returns targetType, with the file's type in place of each part that cannot hold the values of column exactly. */
+    public static DataType chooseReadType(FileColumn.Supported column, DataType targetType) {
+        return switch (column) {
+            case FileColumn.Absent _ -> targetType;
+            case FileColumn.Leaf leaf
+            when ValueConverter.findConverter(leaf.scalar(), targetType) != null -> targetType;
+            case FileColumn.Struct struct
+            when targetType.kind() == TypeKind.STRUCT ->
+                targetType.withChildren(IntStream.range(0, targetType.children().size())
+                        .mapToObj(index -> chooseReadType(
+                                struct.selectField(targetType.getFieldName(index)), targetType.getChildType(index)))
+                        .toList());
+            case FileColumn.Repeated list
+            when targetType.kind() == (list.isMap() ? TypeKind.MAP : TypeKind.ARRAY) ->
+                targetType.withChildren(List.of(chooseReadType(list.element(), targetType.getElementType())));
+            default -> column.getType();
+        };
     }
 
     /**
@@ -68,10 +98,14 @@ public final class ColumnReader {
      * @param verifiesCrc whether to check the CRCs of pages, for an input that does not verify its bytes itself
      */
     public void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc) {
-        pages = new PageReader(column, converter, buffers, input, getChunk(rowGroup), verifiesCrc);
-        chunkReader = column.isList()
-                ? new ListChunkReader(pages, column, type)
-                : new ScalarChunkReader(pages, type, column.valueLevel() > 0, nullMerger);
+        if (nestedReader == null) {
+            LeafReader leaf = leaves.getFirst();
+            chunkReader = new ScalarChunkReader(
+                    leaf.openPages(input, rowGroup, verifiesCrc), type, leaf.column.valueLevel(), nullMerger);
+        } else {
+            nestedReader.openRowGroup(input, rowGroup, verifiesCrc);
+            chunkReader = nestedReader;
+        }
     }
 
     /**
@@ -94,17 +128,28 @@ public final class ColumnReader {
 
     /** Returns how many rows of this column one vector should have at most: a power of two, small for long values. */
     public int getMaxBatchRowCount(RowGroup rowGroup) {
-        long rowBytes = Math.max(1, getChunk(rowGroup).uncompressedLength() / rowGroup.rowCount());
-        return Integer.highestOneBit(Math.clamp(TARGET_VECTOR_BYTES / rowBytes, 1, Integer.MAX_VALUE));
+        long rowBytes = 0;
+        for (LeafReader leaf : leaves) {
+            ColumnChunk chunk = leaf.getChunk(rowGroup);
+            long entryBytes = leaf.column.repetitionLevel() > 0 ? ENTRY_BYTES * chunk.entryCount() : 0;
+            rowBytes += Math.max(
+                    nestedReader == null ? 1 : ENTRY_BYTES,
+                    Math.max(chunk.uncompressedLength(), entryBytes) / rowGroup.rowCount());
+        }
+        return Integer.highestOneBit(Math.clamp(TARGET_VECTOR_BYTES / Math.max(1, rowBytes), 1, Integer.MAX_VALUE));
     }
 
     public ValueBounds getBounds(RowGroup rowGroup) {
-        return statistics.getChunkBounds(getChunk(rowGroup), rowGroup.rowCount());
+        return statistics == null
+                ? ValueBounds.UNKNOWN
+                : statistics.getChunkBounds(getChunk(rowGroup), rowGroup.rowCount());
     }
 
     /** Returns the bounds of every page in row order, or an empty list if there is no page index. */
     public List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {
-        return statistics.readPageBounds(input, getChunk(rowGroup), rowGroup.rowCount());
+        return statistics == null
+                ? List.of()
+                : statistics.readPageBounds(input, getChunk(rowGroup), rowGroup.rowCount());
     }
 
     /** Returns false if the row group's Bloom filter proves that it has none of values, which have this reader's type. */
@@ -119,27 +164,33 @@ public final class ColumnReader {
 
     /** Has a nonblocking input fetch the next pages of the open row group. */
     public CompletableFuture<?> fetchNextPages() {
-        return Objects.requireNonNull(pages).fetchNextPages();
+        return CompletableFuture.allOf(
+                leaves.stream().map(leaf -> leaf.getPages().fetchNextPages()).toArray(CompletableFuture<?>[]::new));
     }
 
     /** Returns the number of file bytes requested since construction, except from an input that is in memory. */
     public long getReadByteCount() {
-        return buffers.readByteCount;
+        long byteCount = 0;
+        for (LeafReader leaf : leaves) {
+            byteCount += leaf.buffers.readByteCount;
+        }
+        return byteCount;
     }
 
     public long getRetainedBytes() {
-        return buffers.getRetainedBytes();
+        long byteCount = nestedReader == null ? 0 : nestedReader.getRetainedBytes();
+        for (LeafReader leaf : leaves) {
+            byteCount += leaf.buffers.getRetainedBytes();
+        }
+        return byteCount;
+    }
+
+    /** Returns a reader of the field at fieldIndex of this reader's struct type. */
+    ColumnReader createFieldReader(int fieldIndex) {
+        return new ColumnReader(column.selectField(type.getFieldName(fieldIndex)), type.getChildType(fieldIndex));
     }
 
     private ColumnChunk getChunk(RowGroup rowGroup) {
-        return rowGroup.chunks().get(column.chunkIndex());
-    }
-
-    private static @Nullable ValueConverter findConverter(FileColumn.Supported column, DataType type) {
-        boolean isArray = type.kind() == TypeKind.ARRAY;
-        if (column.isList() != isArray && (column.isList() || column.scalar().format() != ValueFormat.ALWAYS_NULL)) {
-            return null;
-        }
-        return ValueConverter.findConverter(column.scalar(), column.isList() ? type.getElementType() : type);
+        return leaves.getFirst().getChunk(rowGroup);
     }
 }

@@ -24,12 +24,15 @@ final class NullMerger {
         this.type = type;
     }
 
-    Vector readNullableValues(DataPage page, int rowCount, int[] selectedRows, int selectedCount) {
+    Vector readNullableValues(DataPage page, int valueLevel, int rowCount, int[] selectedRows, int selectedCount) {
         if (levels.length < rowCount) {
             levels = new int[rowCount];
             valueIndexes = new int[rowCount];
         }
         page.definitionLevels().readValues(levels, rowCount);
+        if (valueLevel > 1) {
+            reduceLevels(levels, valueLevel, rowCount);
+        }
         int valueCount = computeValueIndexes(levels, valueIndexes, rowCount);
         if (valueCount == 0) {
             return ConstantVector.of(type, null, selectedCount);
@@ -54,6 +57,13 @@ final class NullMerger {
         return values instanceof DictionaryVector vector && vector.dictionary() == plainDictionary
                 ? new DictionaryVector(getNullableDictionary(vector.dictionary()), vector.ids(), vector.size())
                 : values;
+    }
+
+    /** A field of a struct is NULL at every level below valueLevel. Those become 0, and valueLevel becomes 1. */
+    private static void reduceLevels(int[] levels, int valueLevel, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            levels[row] = ((levels[row] ^ valueLevel) - 1) >>> 31;
+        }
     }
 
     /** Returns the number of non-NULL values. */

@@ -41,7 +41,7 @@ final class PageReader {
     /** The decoders of a data page. Those of the levels are unused if the column has no such levels. */
     record DataPage(HybridDecoder repetitionLevels, HybridDecoder definitionLevels, ValueDecoder values) {}
 
-    private final FileColumn.Supported column;
+    private final FileColumn.Leaf column;
     private final ValueConverter converter;
     private final ReadBuffers buffers;
     private final ParquetInput input;
@@ -52,7 +52,7 @@ final class PageReader {
     private @Nullable FlatVector dictionary;
 
     PageReader(
-            FileColumn.Supported column,
+            FileColumn.Leaf column,
             ValueConverter converter,
             ReadBuffers buffers,
             ParquetInput input,
@@ -100,7 +100,7 @@ final class PageReader {
 
     /** Decompresses the current page. The result is valid until the next call. */
     DataPage loadPage() {
-        int repetitionWidth = column.isList() ? 1 : 0;
+        int repetitionWidth = Integer.SIZE - Integer.numberOfLeadingZeros(column.repetitionLevel());
         int definitionWidth = Integer.SIZE - Integer.numberOfLeadingZeros(column.valueLevel());
         if (header.getType() == PageType.DATA_PAGE_V2) {
             DataPageHeaderV2 page = header.getData_page_header_v2();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ScalarChunkReader implements ChunkReader {
     private final PageReader pages;
     private final DataType type;
-    private final boolean isNullable;
+    private final int valueLevel;
     private final NullMerger nullMerger;
     private @Nullable DataPage page;
     private long pageEndRow;
@@ -22,10 +22,10 @@ final class ScalarChunkReader implements ChunkReader {
     /** The row at which the decoders of the current page stand. */
     private int decoderRow;
 
-    ScalarChunkReader(PageReader pages, DataType type, boolean isNullable, NullMerger nullMerger) {
+    ScalarChunkReader(PageReader pages, DataType type, int valueLevel, NullMerger nullMerger) {
         this.pages = pages;
         this.type = type;
-        this.isNullable = isNullable;
+        this.valueLevel = valueLevel;
         this.nullMerger = nullMerger;
     }
 
@@ -64,12 +64,15 @@ final class ScalarChunkReader implements ChunkReader {
         int skippedCount = firstRow - decoderRow;
         if (skippedCount > 0) {
             current.values()
-                    .skipValues(isNullable ? current.definitionLevels().skipAndCountOnes(skippedCount) : skippedCount);
+                    .skipValues(
+                            valueLevel > 0
+                                    ? current.definitionLevels().skipAndCountValue(valueLevel, skippedCount)
+                                    : skippedCount);
         }
         int rowCount = selectedRows[selectedCount - 1] + 1;
         decoderRow = firstRow + rowCount;
-        if (isNullable && !current.definitionLevels().skipRepeatedValue(1, rowCount)) {
-            return nullMerger.readNullableValues(current, rowCount, selectedRows, selectedCount);
+        if (valueLevel > 0 && !current.definitionLevels().skipRepeatedValue(valueLevel, rowCount)) {
+            return nullMerger.readNullableValues(current, valueLevel, rowCount, selectedRows, selectedCount);
         }
         return nullMerger.shareDictionary(
                 selectedCount == rowCount

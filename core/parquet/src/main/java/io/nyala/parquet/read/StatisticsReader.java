@@ -38,20 +38,18 @@ final class StatisticsReader {
             ValueFormat.MILLISECONDS,
             ValueFormat.NANOSECONDS);
 
-    private final FileColumn.Supported column;
+    private final FileColumn.Leaf column;
     private final DataType type;
     private final ValueConverter converter;
 
-    StatisticsReader(FileColumn.Supported column, DataType type, ValueConverter converter) {
+    StatisticsReader(FileColumn.Leaf column, DataType type, ValueConverter converter) {
         this.column = column;
         this.type = type;
         this.converter = converter;
     }
 
     ValueBounds getChunkBounds(ColumnChunk chunk, int rowCount) {
-        if (column.isList()) {
-            return ValueBounds.UNKNOWN;
-        }
+
         if (chunk.nullCount() == rowCount && chunk.minimum() == null) {
             return ValueBounds.ONLY_NULL;
         }
@@ -60,7 +58,7 @@ final class StatisticsReader {
 
     /** Returns an empty list if the chunk has no consistent page index. */
     List<ValueBounds.OfPage> readPageBounds(ParquetInput input, ColumnChunk chunk, int rowCount) {
-        if (column.isList() || chunk.columnIndexLength() == 0) {
+        if (chunk.columnIndexLength() == 0) {
             return List.of();
         }
         ByteWindow window = new ByteWindow();

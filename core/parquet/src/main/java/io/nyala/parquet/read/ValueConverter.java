@@ -80,7 +80,7 @@ final class ValueConverter {
             boolean isDate = from == TypeKind.DATE && to == TypeKind.TIMESTAMP;
             return isTimestamp ? IDENTITY : isDate ? vector -> multiplyLongs(vector, Interval.MICROS_PER_DAY) : null;
         }
-        boolean isSourceText = from == TypeKind.TEXT || from == TypeKind.JSON || from == TypeKind.BYTEA;
+        boolean isSourceText = from == TypeKind.TEXT || from.isJson() || from == TypeKind.BYTEA;
         boolean isTargetText = to.isCharacter() || to == TypeKind.INTERNAL_CHAR || to == TypeKind.JSON;
         if (isSourceText && to == TypeKind.CHAR && target.precision() > 0) {
             return ValueConverter::trimTrailingSpaces;

@@ -48,8 +48,9 @@ public final class BatchFileWriter implements Closeable {
     private static final long MAX_ROW_GROUP_BYTES = 96L << 20;
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
-    private final List<StoredColumn> columns;
-    private final List<ColumnBuffer> buffers;
+    private final int topLevelCount;
+    private final List<StoredColumn> columns = new ArrayList<>();
+    private final List<ColumnBuffer> buffers = new ArrayList<>();
     private final PageCompression compression;
     private final CRC32C checksum = new CRC32C();
     private final CountingOutput output;
@@ -75,12 +76,13 @@ public final class BatchFileWriter implements Closeable {
             OutputStream target, List<String> columnNames, List<DataType> types, PageCompression compression)
             throws IOException {
         this.compression = compression;
-        columns = IntStream.range(0, types.size())
-                .mapToObj(index -> FileSchemas.createColumn(columnNames.get(index), types.get(index)))
-                .toList();
-        buffers = IntStream.range(0, types.size())
-                .mapToObj(index -> new ColumnBuffer(columns.get(index), types.get(index)))
-                .toList();
+        topLevelCount = types.size();
+        for (int index = 0; index < topLevelCount; index++) {
+            for (StoredColumn column : FileSchemas.createColumns(columnNames.get(index), types.get(index))) {
+                columns.add(column);
+                buffers.add(new ColumnBuffer(column, index));
+            }
+        }
         output = new CountingOutput(new CheckedOutputStream(target, checksum));
         output.write(MAGIC);
     }
@@ -92,8 +94,8 @@ public final class BatchFileWriter implements Closeable {
             Batch slice = batch.sliceRows(firstRow, sliceRowCount);
             firstRow += sliceRowCount;
             bufferedRowCount += sliceRowCount;
-            for (int index = 0; index < buffers.size(); index++) {
-                buffers.get(index).appendRows(slice.getColumn(index));
+            for (ColumnBuffer buffer : buffers) {
+                buffer.appendRows(buffer.column.selectLeaf(slice.getColumn(buffer.batchColumnIndex)));
             }
             if (bufferedRowCount == ROW_GROUP_ROW_COUNT || bufferedBytes >= MAX_ROW_GROUP_BYTES) {
                 flushRowGroup();
@@ -142,7 +144,7 @@ public final class BatchFileWriter implements Closeable {
         for (WrittenChunk chunk : chunks) {
             writePageIndex(chunk);
         }
-        FileMetaData footer = new FileMetaData(1, FileSchemas.createSchema(columns), rowCount, rowGroups)
+        FileMetaData footer = new FileMetaData(1, FileSchemas.createSchema(topLevelCount, columns), rowCount, rowGroups)
                 .setKey_value_metadata(FileSchemas.createFooterMetadata(columns))
                 .setColumn_orders(Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
                 .setCreated_by("nyala version 0.1.0 (build unknown)");
@@ -177,23 +179,24 @@ public final class BatchFileWriter implements Closeable {
         }
     }
 
-    /** One column of the open row group. The choice of its encoding waits until all of its pages are known. */
+    /** One leaf of the open row group. The choice of its encoding waits until all of its pages are known. */
     private final class ColumnBuffer {
         final StoredColumn column;
         final List<PageContent> pages = new ArrayList<>();
-        private final DataType type;
+        final int batchColumnIndex;
         private @Nullable VectorBuilder openPage;
 
-        ColumnBuffer(StoredColumn column, DataType type) {
+        ColumnBuffer(StoredColumn column, int batchColumnIndex) {
             this.column = column;
-            this.type = type;
+            this.batchColumnIndex = batchColumnIndex;
         }
 
         void appendRows(Vector rows) {
             boolean isPageLikelyShort = (rows.size() < Batch.TARGET_ROW_COUNT && pages.isEmpty())
                     || columns.size() > MAX_PREALLOCATED_COLUMN_COUNT;
             int expectedRowCount = isPageLikelyShort ? rows.size() : PAGE_ROW_COUNT;
-            VectorBuilder page = openPage == null ? VectorBuilder.create(type, expectedRowCount) : openPage;
+            VectorBuilder page =
+                    openPage == null ? VectorBuilder.create(column.pathType(), expectedRowCount) : openPage;
             openPage = page;
             page.appendVector(rows);
             if (bufferedRowCount % PAGE_ROW_COUNT == 0 || page.getRetainedBytes() > MAX_PAGE_BYTES) {

@@ -8,14 +8,12 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.Interval;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.TypeKind;
-import io.nyala.vector.VectorBuilder;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of one page as levels and physical values.
  *
  * @param entryCount the number of levels of each kind
- * @param repetitionLevels null unless the column is a list
+ * @param repetitionLevels null unless the column is nested
  * @param definitionLevels null if every entry has a value
  * @param values those that are not NULL: a BytesVector, or a LongVector, which holds floats as their bits
  */
@@ -33,13 +31,12 @@ record PageContent(
         long @Nullable [] repetitionLevels,
         long @Nullable [] definitionLevels,
         FlatVector values) {
-    private static final int EMPTY_LIST_LEVEL = 1;
 
     static PageContent fromRows(StoredColumn column, FlatVector rows) {
         int rowCount = rows.size();
         boolean[] nulls = rows.nulls();
-        if (column.isList()) {
-            return fromLists(column, (ObjectVector) rows);
+        if (rows instanceof NestedVector) {
+            return new LevelShredder(rows).createPage(column);
         } else if (nulls == null) {
             return new PageContent(rowCount, rowCount, null, null, toPhysical(column.leafType(), rows));
         }
@@ -67,35 +64,7 @@ record PageContent(
         return byteCount;
     }
 
-    private static PageContent fromLists(StoredColumn column, ObjectVector rows) {
-        LongArrayList repetitionLevels = new LongArrayList(rows.size());
-        LongArrayList definitionLevels = new LongArrayList(rows.size());
-        VectorBuilder elements = VectorBuilder.create(column.leafType(), rows.size());
-        for (int row = 0; row < rows.size(); row++) {
-            List<?> list = rows.isNull(row) ? List.of() : (List<?>) rows.values()[row];
-            if (list.isEmpty()) {
-                repetitionLevels.add(0);
-                definitionLevels.add(rows.isNull(row) ? 0 : EMPTY_LIST_LEVEL);
-            }
-            int repetitionLevel = 0;
-            for (Object element : list) {
-                repetitionLevels.add(repetitionLevel);
-                repetitionLevel = 1;
-                definitionLevels.add(column.getValueLevel() - (element == null ? 1 : 0));
-                if (element != null) {
-                    elements.appendValue(element);
-                }
-            }
-        }
-        return new PageContent(
-                rows.size(),
-                definitionLevels.size(),
-                repetitionLevels.elements(),
-                definitionLevels.elements(),
-                toPhysical(column.leafType(), elements.build()));
-    }
-
-    private static FlatVector toPhysical(DataType type, FlatVector values) {
+    static FlatVector toPhysical(DataType type, FlatVector values) {
         if (values instanceof LongVector || (values instanceof BytesVector && type.kind() != TypeKind.UUID)) {
             return values;
         } else if (values instanceof DoubleVector doubles) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 record PageEncoder(StoredColumn column, ByteSink output) {
     void writeLevels(PageContent page) {
         if (column.isList()) {
-            writeLevelSection(page.repetitionLevels(), page.entryCount(), 1);
+            writeLevelSection(page.repetitionLevels(), page.entryCount(), column.getRepetitionLevel());
         }
         writeLevelSection(page.definitionLevels(), page.entryCount(), column.getValueLevel());
     }

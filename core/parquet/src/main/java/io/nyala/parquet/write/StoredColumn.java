@@ -1,24 +1,41 @@
 package io.nyala.parquet.write;
 
 import io.nyala.vector.DataType;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.ListVector;
+import io.nyala.vector.StructVector;
+import io.nyala.vector.Vector;
 import java.util.List;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
 /**
- * A column of a file that is being written.
+ * A leaf column of a file that is being written.
  *
- * @param leafType the column's type, or its element type
- * @param path the schema elements from the column down to its primitive: one, or three for a list
+ * @param pathType the type of the table column, without the struct fields and map sides that do not lead to this leaf
+ * @param fieldIndexes the index of the field on the way to this leaf in each struct and map entry
+ * @param fieldPath the column's name, and the names of the fields at fieldIndexes
+ * @param path the schema elements from the column down to its primitive
  */
-record StoredColumn(DataType leafType, List<SchemaElement> path) {
+record StoredColumn(
+        DataType leafType,
+        DataType pathType,
+        List<Integer> fieldIndexes,
+        List<String> fieldPath,
+        List<SchemaElement> path) {
     boolean isList() {
-        return path.size() > 1;
+        return getRepetitionLevel() > 0;
+    }
+
+    /** Returns the number of arrays and maps around the leaf. */
+    int getRepetitionLevel() {
+        return countElements(FieldRepetitionType.REPEATED);
     }
 
     /** Returns the definition level of a non-NULL scalar. */
     int getValueLevel() {
-        return path.size();
+        return path.size() - countElements(FieldRepetitionType.REQUIRED);
     }
 
     Type getPhysicalType() {
@@ -32,5 +49,31 @@ record StoredColumn(DataType leafType, List<SchemaElement> path) {
             case INT32, FLOAT -> Integer.BYTES;
             default -> Long.BYTES;
         };
+    }
+
+    /** Converts rows of the table column to pathType. */
+    Vector selectLeaf(Vector rows) {
+        return fieldIndexes.isEmpty() ? rows : selectFields(rows.toFlat(), 0);
+    }
+
+    private FlatVector selectFields(FlatVector vector, int structDepth) {
+        return switch (vector) {
+            case ListVector lists -> lists.withElements(selectFields(lists.elements(), structDepth));
+            case StructVector structs ->
+                new StructVector(
+                        new FlatVector[] {selectFields(structs.fields()[fieldIndexes.get(structDepth)], structDepth + 1)
+                        },
+                        structs.nulls(),
+                        structs.size());
+            default -> vector;
+        };
+    }
+
+    private int countElements(FieldRepetitionType repetition) {
+        int elementCount = 0;
+        for (SchemaElement element : path) {
+            elementCount += element.getRepetition_type() == repetition ? 1 : 0;
+        }
+        return elementCount;
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.coordinator.spool.SpoolFile;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.ColumnChunk;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.BatchFileReader;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,13 +106,8 @@ final class WideFileReader implements AutoCloseable {
     }
 
     private void openRowGroup(RowGroup rowGroup) {
-        long bufferBytes = sources.stream()
-                .mapToLong(source -> PAGES_PER_COLUMN
-                        * Math.min(
-                                PAGE_BYTES,
-                                rowGroup.chunks()
-                                        .get(source.column().chunkIndex())
-                                        .uncompressedLength()))
+        long bufferBytes = streamChunks(rowGroup)
+                .mapToLong(chunk -> PAGES_PER_COLUMN * Math.min(PAGE_BYTES, chunk.uncompressedLength()))
                 .sum();
         if (bufferBytes <= limitBytes) {
             readers = readers.isEmpty() ? createReaders() : readers;
@@ -133,11 +130,19 @@ final class WideFileReader implements AutoCloseable {
     }
 
     private long estimateRowBytes(RowGroup rowGroup) {
-        return sources.stream()
-                .mapToLong(source -> Long.BYTES
-                        + rowGroup.chunks().get(source.column().chunkIndex()).uncompressedLength()
+        return Math.max(
+                1,
+                streamChunks(rowGroup)
+                        .mapToLong(chunk -> (Long.BYTES * Math.max(chunk.entryCount(), rowGroup.rowCount())
+                                        + chunk.uncompressedLength())
                                 / rowGroup.rowCount())
-                .sum();
+                        .sum());
+    }
+
+    private Stream<ColumnChunk> streamChunks(RowGroup rowGroup) {
+        return sources.stream()
+                .flatMap(source -> source.column().listLeaves().stream())
+                .map(leaf -> rowGroup.chunks().get(leaf.chunkIndex()));
     }
 
     private void startStep() {

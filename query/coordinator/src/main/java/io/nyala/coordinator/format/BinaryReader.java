@@ -65,7 +65,7 @@ final class BinaryReader {
                 yield new Interval(input.getInt(), days, micros);
             }
             case UUID -> new UUID(input.getLong(), input.getLong()).toString();
-            case ARRAY -> readArray(type, input);
+            case ARRAY, STRUCT, MAP -> type.isNested() ? parseText(type, readText(input)) : readArray(type, input);
             case TEXT, VARCHAR, CHAR, JSON, UNKNOWN, NAME -> parseText(type, readText(input));
             case INTERNAL_CHAR -> InternalChars.fromByte(input.get());
             case JSONB -> {

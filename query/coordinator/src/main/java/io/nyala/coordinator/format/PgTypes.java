@@ -17,7 +17,7 @@ public final class PgTypes {
             return Optional.empty();
         }
         return TypeKind.findByOid((int) oid)
-                .filter(kind -> kind != TypeKind.ARRAY)
+                .filter(TypeKind::isInCatalog)
                 .map(DataType::of)
                 .or(() -> Arrays.stream(TypeKind.values())
                         .filter(kind -> kind.getArrayOid() == oid)

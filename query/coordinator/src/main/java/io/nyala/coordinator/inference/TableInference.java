@@ -7,7 +7,6 @@ import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Column;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
-import io.nyala.parquet.footer.ValueFormat;
 import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.storage.external.PartitionPath;
@@ -122,7 +121,7 @@ public final class TableInference {
                             + " or the option EXCLUDE_COLUMNS.");
                 }
                 columnNames.add(name);
-                if (column.isList() || column.scalar().format() != ValueFormat.ALWAYS_NULL) {
+                if (!column.isAlwaysNull()) {
                     parquetTypes.merge(name, column.getType(), (left, right) -> findCommonType(name, left, right));
                 }
             }

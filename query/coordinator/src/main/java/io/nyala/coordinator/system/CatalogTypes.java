@@ -16,7 +16,7 @@ final class CatalogTypes {
 
     static final List<DataType> TYPES = Stream.concat(
                     Arrays.stream(TypeKind.values())
-                            .filter(kind -> kind != TypeKind.ARRAY)
+                            .filter(TypeKind::isInCatalog)
                             .map(DataType::of),
                     Arrays.stream(TypeKind.values())
                             .filter(kind -> kind.getArrayOid() != 0)

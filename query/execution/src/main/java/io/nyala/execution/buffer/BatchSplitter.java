@@ -3,7 +3,7 @@ package io.nyala.execution.buffer;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.ObjectVector;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -24,7 +24,7 @@ public final class BatchSplitter implements Iterator<Batch> {
     public BatchSplitter(Batch batch) {
         this.batch = batch;
         for (Vector column : batch.columns()) {
-            if (Batches.getValues(column) instanceof BytesVector || holdsLists(column)) {
+            if (Batches.getValues(column) instanceof BytesVector || isNested(column)) {
                 wideColumns.add(column);
             }
         }
@@ -45,7 +45,7 @@ public final class BatchSplitter implements Iterator<Batch> {
                 byteCount += maxBytes <= MAX_SLICE_BYTES / batch.columns().length
                         ? maxBytes
                         : Batches.getStringBytes(column);
-            } else if (holdsLists(column)) {
+            } else if (isNested(column)) {
                 for (int row = 0; row < batch.rowCount() && byteCount <= MAX_SLICE_BYTES; row++) {
                     byteCount += getValueBytes(column, row);
                 }
@@ -73,15 +73,8 @@ public final class BatchSplitter implements Iterator<Batch> {
         return batch.sliceRows(firstRow, nextRow - firstRow);
     }
 
-    private static boolean holdsLists(Vector column) {
-        if (Batches.getValues(column) instanceof ObjectVector objects) {
-            for (int row = 0; row < column.size(); row++) {
-                if (!column.isNull(row)) {
-                    return objects.values()[Batches.getValueIndex(column, row)] instanceof List;
-                }
-            }
-        }
-        return false;
+    private static boolean isNested(Vector column) {
+        return Batches.getValues(column) instanceof NestedVector;
     }
 
     private static long getValueBytes(Vector column, int row) {
@@ -89,6 +82,6 @@ public final class BatchSplitter implements Iterator<Batch> {
         int index = Batches.getValueIndex(column, row);
         return values instanceof BytesVector strings
                 ? strings.lengths()[index]
-                : ObjectVector.estimateValueBytes(((ObjectVector) values).values()[index]);
+                : ((NestedVector) values).estimateCopyBytes(index, 1);
     }
 }

@@ -12,6 +12,7 @@ import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
@@ -178,6 +179,7 @@ public final class Batches {
                 case BytesVector _ -> 9L * batch.rowCount() + getStringBytes(column);
                 case Int128Vector values -> (values.high() == null ? 9L : 17L) * batch.rowCount();
                 case ObjectVector _ -> column.toFlat().getRetainedBytes();
+                case NestedVector _ -> ((NestedVector) column.toFlat()).estimateCopyBytes(0, column.size());
                 case LongVector _, DoubleVector _ -> 9L * batch.rowCount();
             };
         }
@@ -251,6 +253,9 @@ public final class Batches {
             boolean isCompact = vector == values
                     && strings.starts().length <= 2L * size
                     && strings.data().length <= 2 * getStringBytes(strings);
+            return isCompact ? vector : copyVector(vector, type);
+        } else if (values instanceof NestedVector nested) {
+            boolean isCompact = vector == values && nested.getRetainedBytes() <= 2 * nested.estimateCopyBytes(0, size);
             return isCompact ? vector : copyVector(vector, type);
         }
         boolean isOversized =

@@ -6,6 +6,7 @@ import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
@@ -132,6 +133,7 @@ public final class KeyEquality {
                         && vector.getHigh(leftRow) == ((Int128Vector) right).getHigh(rightRow);
             case ObjectVector vector ->
                 Values.compareValues(vector.values()[leftRow], ((ObjectVector) right).values()[rightRow]) == 0;
+            case NestedVector _ -> Values.compareRows(left, leftRow, right, rightRow) == 0;
             case LongVector _ ->
                 throw new IllegalArgumentException("a LongVector is compared with " + right.getClass());
         };

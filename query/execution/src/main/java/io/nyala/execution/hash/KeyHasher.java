@@ -8,6 +8,8 @@ import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedValues;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
@@ -142,6 +144,7 @@ public final class KeyHasher {
                         words,
                         row -> vector.low()[row] + (vector.getHigh(row) - (vector.low()[row] >> 63)) * MULTIPLIER);
             case ObjectVector vector -> Arrays.setAll(words, row -> Values.hashValue(vector.values()[row]));
+            case NestedVector vector -> Arrays.setAll(words, row -> NestedValues.hashRow(vector, row));
         }
         if (nulls != null) {
             for (int row = 0; row < rowCount; row++) {

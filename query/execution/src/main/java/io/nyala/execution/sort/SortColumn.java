@@ -11,6 +11,7 @@ import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Values;
@@ -65,8 +66,8 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
             for (int index = from; index < to; index++) {
                 words[index] = longs[rows[index]] ^ inversion;
             }
-        } else if (values instanceof ObjectVector vector && depth > 0) {
-            rankObjects(vector.values(), rows, from, to, words);
+        } else if (depth > 0 && (values instanceof ObjectVector || values instanceof NestedVector)) {
+            rankRows(rows, from, to, words);
         } else {
             for (int index = from; index < to; index++) {
                 words[index] = getWord(rows[index], depth) ^ inversion;
@@ -88,7 +89,7 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
                     case LongVector _, DoubleVector _ -> false;
                     case BytesVector vector -> vector.lengths()[row] > (long) nextDepth * BYTES_PER_WORD;
                     case Int128Vector _ -> nextDepth == 2 || (nextDepth == 1 && isExtreme(getWord(row, 0)));
-                    case ObjectVector _ -> nextDepth == 1;
+                    case ObjectVector _, NestedVector _ -> nextDepth == 1;
                 };
         return hasMoreWords ? nextDepth : EXHAUSTED;
     }
@@ -105,6 +106,7 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
             case ObjectVector vector ->
                 vector.values()[row] instanceof BigDecimal number ? Floats.getSortKey(number.doubleValue()) : 0;
             case LongVector vector -> vector.values()[row];
+            case NestedVector _ -> 0;
         };
     }
 
@@ -129,8 +131,8 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
         return word == Long.MIN_VALUE || word == Long.MAX_VALUE;
     }
 
-    private void rankObjects(Object[] objects, int[] rows, int from, int to, long[] words) {
-        IntComparator ascending = (left, right) -> Values.compareValues(objects[left], objects[right]);
+    private void rankRows(int[] rows, int from, int to, long[] words) {
+        IntComparator ascending = (left, right) -> Values.compareRows(values, left, values, right);
         int[] sortedRows = Arrays.copyOfRange(rows, from, to);
         IntArrays.mergeSort(sortedRows, isDescending ? ascending.reversed() : ascending);
         System.arraycopy(sortedRows, 0, rows, from, sortedRows.length);

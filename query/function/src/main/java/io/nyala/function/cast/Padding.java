@@ -6,7 +6,8 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.ObjectVector;
+import io.nyala.vector.ListVector;
+import io.nyala.vector.StructVector;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,8 +51,7 @@ public final class Padding {
         }
         List<@Nullable Object> elements = new ArrayList<>();
         for (Object element : (List<?>) value) {
-            elements.add(
-                    removePadding(element, type.children().get(type.kind() == TypeKind.ARRAY ? 0 : elements.size())));
+            elements.add(removePadding(element, type.getChildType(elements.size())));
         }
         return elements;
     }
@@ -69,9 +69,12 @@ public final class Padding {
             }
             return new BytesVector(text.data(), text.starts(), lengths, text.nulls(), text.size());
         }
-        Object[] lists = new Object[values.size()];
-        Arrays.setAll(lists, row -> removePadding(values.getValue(type, row), type));
-        return new ObjectVector(lists, values.nulls(), values.size());
+        if (values instanceof ListVector lists) {
+            return lists.withElements(removeVectorPadding(lists.elements(), type.getElementType()));
+        }
+        FlatVector[] fields = ((StructVector) values).fields().clone();
+        Arrays.setAll(fields, index -> removeVectorPadding(fields[index], type.getChildType(index)));
+        return new StructVector(fields, values.nulls(), values.size());
     }
 
     static String stripTrailingSpaces(String text) {

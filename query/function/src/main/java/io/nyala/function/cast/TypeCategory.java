@@ -22,7 +22,7 @@ public enum TypeCategory {
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DATETIME;
             case INTERVAL -> TIMESPAN;
             case ARRAY -> ARRAY;
-            case BYTEA, UUID, JSON, JSONB, RECORD, UNKNOWN -> OTHER;
+            case BYTEA, UUID, JSON, JSONB, RECORD, STRUCT, MAP, UNKNOWN -> OTHER;
         };
     }
 

@@ -5,11 +5,8 @@ import io.nyala.function.number.Floats;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.Int128Vector;
-import io.nyala.vector.ObjectVector;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.Values;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Compares two vectors of one type row by row. */
@@ -64,31 +61,12 @@ public final class ComparisonKernels {
 
     /** Orders the entries of two vectors of one class. */
     public static int compareRows(FlatVector left, int leftRow, FlatVector right, int rightRow) {
-        if (left instanceof BytesVector bytes && right instanceof BytesVector other) {
-            int start = bytes.starts()[leftRow];
-            int otherStart = other.starts()[rightRow];
+        if (left instanceof BytesVector bytes) {
             EvaluationBudget.checkCancellation(bytes.lengths()[leftRow]);
-            return Arrays.compareUnsigned(
-                    bytes.data(),
-                    start,
-                    start + bytes.lengths()[leftRow],
-                    other.data(),
-                    otherStart,
-                    otherStart + other.lengths()[rightRow]);
+        } else if (left instanceof NestedVector) {
+            EvaluationBudget.checkCancellation();
         }
-        if (left instanceof ObjectVector objects && right instanceof ObjectVector other) {
-            if (objects.values()[leftRow] instanceof List<?>) {
-                EvaluationBudget.checkCancellation();
-            }
-            return Values.compareValues(objects.values()[leftRow], other.values()[rightRow]);
-        }
-        if (left instanceof Int128Vector wide && right instanceof Int128Vector other) {
-            int order = Long.compare(wide.getHigh(leftRow), other.getHigh(rightRow));
-            return order != 0 ? order : Long.compareUnsigned(wide.low()[leftRow], other.low()[rightRow]);
-        }
-        return left instanceof DoubleVector doubles
-                ? Values.compareDoubles(doubles.values()[leftRow], Vectors.getDoubles(right)[rightRow])
-                : Long.compare(Vectors.getLongs(left)[leftRow], Vectors.getLongs(right)[rightRow]);
+        return Values.compareRows(left, leftRow, right, rightRow);
     }
 
     /** Returns longs that are ordered like the entries of vector at rows, or null if its class has none. */

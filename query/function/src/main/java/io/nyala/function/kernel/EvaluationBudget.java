@@ -6,8 +6,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.EvaluationMonitor;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.BytesVectorBuilder;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import java.util.function.Supplier;
@@ -61,7 +61,7 @@ public final class EvaluationBudget {
 
     /** Appends the entries of values at rows to output, if the query has the memory. The caller accounts for output. */
     public void copyRows(Vector values, int[] rows, int rowCount, VectorBuilder output) {
-        if (output instanceof BytesVectorBuilder) {
+        if (output.hasVariableWidth()) {
             runEvaluation(() -> {
                 addCopiedRows(values.toFlat(), rows, rowCount);
                 return output;
@@ -117,6 +117,12 @@ public final class EvaluationBudget {
             long byteCount = 0;
             for (int index = 0; index < rowCount; index++) {
                 byteCount += bytes.lengths()[rows[index]];
+            }
+            addResultBytes(2 * byteCount);
+        } else if (values instanceof NestedVector nested) {
+            long byteCount = 0;
+            for (int index = 0; index < rowCount; index++) {
+                byteCount += nested.estimateCopyBytes(rows[index], 1);
             }
             addResultBytes(2 * byteCount);
         }

@@ -10,7 +10,9 @@ import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Interval;
+import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedVector;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -170,6 +172,11 @@ public final class Row {
         return (Interval) getValue(argumentIndex);
     }
 
+    /** Returns the length of an array or map argument without boxing it. */
+    public int getElementCount(int argumentIndex) {
+        return ((ListVector) vectors[argumentIndex]).lengths()[rowIndex];
+    }
+
     public List<?> getList(int argumentIndex) {
         return (List<?>) getValue(argumentIndex);
     }
@@ -210,6 +217,9 @@ public final class Row {
     private void reserveCopy(int argumentIndex) {
         if (vectors[argumentIndex] instanceof BytesVector bytes) {
             copiedBytes += bytes.lengths()[rowIndex];
+            EvaluationBudget.reserveScratchBytes(SCRATCH_BYTES_PER_COPIED_BYTE * copiedBytes);
+        } else if (vectors[argumentIndex] instanceof NestedVector nested) {
+            copiedBytes += nested.estimateCopyBytes(rowIndex, 1);
             EvaluationBudget.reserveScratchBytes(SCRATCH_BYTES_PER_COPIED_BYTE * copiedBytes);
         }
     }

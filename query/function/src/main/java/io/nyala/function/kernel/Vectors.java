@@ -1,16 +1,20 @@
 package io.nyala.function.kernel;
 
+import io.nyala.vector.ArrayGather;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
+import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.PhysicalType;
+import io.nyala.vector.StructVector;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,7 @@ public final class Vectors {
         for (FlatVector vector : vectors) {
             boolean[] nulls = vector.nulls();
             if (nulls != null) {
-                result = result == null ? nulls : combineMasks(result, nulls, rowCount);
+                result = result == null ? nulls : ArrayGather.combineMasks(result, nulls, rowCount);
             }
         }
         return result;
@@ -81,6 +85,13 @@ public final class Vectors {
             case BytesVector bytes ->
                 new BytesVector(bytes.data(), bytes.starts(), bytes.lengths(), bytes.nulls(), rowCount);
             case ObjectVector objects -> new ObjectVector(objects.values(), objects.nulls(), rowCount);
+            case ListVector lists ->
+                new ListVector(lists.elements(), lists.starts(), lists.lengths(), lists.nulls(), rowCount);
+            case StructVector structs -> {
+                FlatVector[] fields = new FlatVector[structs.fields().length];
+                Arrays.setAll(fields, index -> truncateVector(structs.fields()[index], rowCount));
+                yield new StructVector(fields, structs.nulls(), rowCount);
+            }
         };
     }
 
@@ -108,14 +119,5 @@ public final class Vectors {
     /** Removes from rows those at which nulls is true, and returns the remaining count. */
     public static int removeNulls(boolean @Nullable [] nulls, int[] rows, int rowCount) {
         return nulls == null ? rowCount : selectByMask(nulls, false, rows, rowCount, rows);
-    }
-
-    private static boolean[] combineMasks(boolean[] left, boolean[] right, int rowCount) {
-        boolean[] result = new boolean[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            result[row] = left[row];
-            result[row] |= right[row];
-        }
-        return result;
     }
 }

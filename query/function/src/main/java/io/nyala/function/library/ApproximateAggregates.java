@@ -11,6 +11,8 @@ import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedValues;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.Values;
 import java.lang.foreign.MemorySegment;
@@ -63,6 +65,7 @@ final class ApproximateAggregates {
                         case BytesVector bytes ->
                             Utf8.hashBytes(bytes.data(), bytes.starts()[row], bytes.lengths()[row]);
                         case ObjectVector objects -> Values.hashValue(objects.getValue(type, row));
+                        case NestedVector nested -> NestedValues.hashRow(nested, row);
                     });
         }
 

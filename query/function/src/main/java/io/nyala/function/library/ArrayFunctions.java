@@ -7,17 +7,15 @@ import static io.nyala.common.SqlState.NULL_VALUE_NOT_ALLOWED;
 import io.nyala.common.NyalaException;
 import io.nyala.function.cast.Padding;
 import io.nyala.function.kernel.CallSite;
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.kernel.NestedKernels;
 import io.nyala.function.kernel.Row;
 import io.nyala.function.kernel.RowFunction;
 import io.nyala.function.kernel.ValueLimits;
+import io.nyala.function.kernel.Vectors;
 import io.nyala.function.registry.Declaration;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.ValueText;
 import io.nyala.vector.DataType;
-import io.nyala.vector.FlatVector;
-import io.nyala.vector.ObjectVector;
-import io.nyala.vector.RowRanges;
 import io.nyala.vector.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class ArrayFunctions {
     static final Declarations FUNCTIONS = new Declarations();
 
-    private static final int BOXED_VALUE_BYTES = 48;
-
     static {
         declareSyntax();
         declareMeasures();
@@ -54,29 +50,27 @@ final class ArrayFunctions {
                 .markInternal()
                 .markInfallible()
                 .acceptNulls()
-                .bindKernel(site -> (arguments, rowCount) -> collectArguments(site, arguments, rowCount));
+                .bindKernel(site -> (arguments, rowCount) ->
+                        NestedKernels.buildArrays(site.resultType().getElementType(), arguments, rowCount));
         FUNCTIONS
                 .declare("$row(any...?) record", "ROW(fields).")
                 .markInternal()
                 .markInfallible()
                 .acceptNulls()
                 .deriveResultType(fields -> DataType.ofRecord(CallSite.getTypes(fields)))
-                .bindKernel(site -> (arguments, rowCount) -> collectArguments(site, arguments, rowCount));
+                .bindKernel(_ -> NestedKernels::buildStructs);
         FUNCTIONS
-                .declare("$field(record, int4) any", "(record).field.")
+                .declare("$field(any, int4) any", "(record).field, also for each struct in an array or a map.")
                 .markInternal()
                 .markInfallible()
-                .evaluateRows(row -> row.getList(0).get(row.getInt(1)));
+                .bindKernel(site -> (arguments, _) -> NestedKernels.selectField(
+                        arguments[0], site.getType(0), (int) Vectors.getLongs(arguments[1])[0]));
         FUNCTIONS
                 .declare("$subscript(T[], int4) T", "array[index].")
                 .markInternal()
                 .markInfallible()
-                .evaluateRows(row -> {
-                    List<?> elements = row.getList(0);
-                    return row.getInt(1) >= 1 && row.getInt(1) <= elements.size()
-                            ? elements.get(row.getInt(1) - 1)
-                            : null;
-                });
+                .bindKernel(site ->
+                        (arguments, rowCount) -> NestedKernels.selectElements(site.resultType(), arguments, rowCount));
         FUNCTIONS
                 .declare("$slice(T[], int4, int4) T[]", "array[lower:upper].")
                 .markInternal()
@@ -97,13 +91,13 @@ final class ArrayFunctions {
         FUNCTIONS
                 .declare("cardinality(T[]) int4", "The number of elements.")
                 .markInfallible()
-                .evaluateRows(row -> row.getList(0).size());
+                .bindKernel(_ -> NestedKernels::countElements);
         FUNCTIONS
                 .declare(
                         "array_length array_upper(T[], int4) int4",
                         "The number of elements in dimension 1, or NULL if there are none.")
                 .markInfallible()
-                .evaluateRows(row -> hasDimension(row) ? row.getList(0).size() : null);
+                .evaluateRows(row -> hasDimension(row) ? row.getElementCount(0) : null);
         FUNCTIONS
                 .declare("array_lower(T[], int4) int4", "1 for dimension 1, or NULL for an empty array.")
                 .markInfallible()
@@ -228,7 +222,7 @@ final class ArrayFunctions {
                         "generate_subscripts(T[], int4, bool?) int4",
                         "The indexes of dimension 1, optionally in reverse order.")
                 .bindSetFunction(BoxedSetFunction.createFactory("generate_subscripts", _ -> DataType.INTEGER, row -> {
-                    int count = hasDimension(row) ? row.getList(0).size() : 0;
+                    int count = hasDimension(row) ? row.getElementCount(0) : 0;
                     boolean isReversed = row.getCount() > 2 && row.getBoolean(2);
                     return LongStream.range(0, count)
                             .map(index -> isReversed ? count - index : index + 1)
@@ -255,24 +249,6 @@ final class ArrayFunctions {
         Declaration declaration = FUNCTIONS.declare(signature, description).acceptNulls();
         declaration.evaluateRows(row -> row.findValue(0) == null ? null : function.evaluateRow(row));
         return declaration;
-    }
-
-    /** Returns the list of all arguments for each row. */
-    private static ObjectVector collectArguments(CallSite site, FlatVector[] arguments, int rowCount) {
-        EvaluationBudget.addResultBytes((long) BOXED_VALUE_BYTES * rowCount * (arguments.length + 1));
-        for (FlatVector argument : arguments) {
-            EvaluationBudget.addCopiedRows(argument, RowRanges.getSequence(rowCount), rowCount);
-        }
-        DataType[] types = CallSite.getTypes(site.arguments()).toArray(new DataType[0]);
-        Object[] lists = new Object[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            @Nullable Object[] elements = new Object[arguments.length];
-            for (int index = 0; index < elements.length; index++) {
-                elements[index] = arguments[index].getValue(types[index], row);
-            }
-            lists[row] = Arrays.asList(elements);
-        }
-        return new ObjectVector(lists, null, rowCount);
     }
 
     private static List<@Nullable Object> fillArray(Row row) {
@@ -305,7 +281,7 @@ final class ArrayFunctions {
     }
 
     private static boolean hasDimension(Row row) {
-        return row.getInt(1, 1) == 1 && !row.getList(0).isEmpty();
+        return row.getInt(1, 1) == 1 && row.getElementCount(0) > 0;
     }
 
     /** Whether element is not distinct from the second argument. */

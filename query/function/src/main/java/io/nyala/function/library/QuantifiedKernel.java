@@ -13,26 +13,23 @@ import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.ObjectVector;
 import io.nyala.vector.Vector;
-import io.nyala.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** Evaluates $any(value, array, symbol, isAll) by applying the operator to batches of the elements of many rows. */
 final class QuantifiedKernel implements ScalarKernel {
-    private static final int MAX_ELEMENT_BYTES = 1 << 20;
 
-    private final DataType elementType;
     private final Evaluator evaluator;
 
     /** The result of a row without a deciding element: 1 for ALL and 0 for ANY. */
     private final long defaultResult;
 
     QuantifiedKernel(CallSite site) {
-        elementType = site.getType(1).getElementType();
+        DataType elementType = site.getType(1).getElementType();
         List<Column> columns = List.of(new Column(0, "value", site.getType(0)), new Column(1, "element", elementType));
         Expression test =
                 FunctionCatalog.resolveOperator((String) requireNonNull(site.findLiteral(2)), List.copyOf(columns));
@@ -46,20 +43,31 @@ final class QuantifiedKernel implements ScalarKernel {
         Arrays.fill(results, defaultResult);
         boolean[] nulls = new boolean[rowCount];
         IntArrayList rows = new IntArrayList();
-        VectorBuilder elements = VectorBuilder.create(elementType, rowCount);
+        IntArrayList elementIndexes = new IntArrayList();
+        ListVector arrays = (ListVector) arguments[1];
         for (int row = 0; row < rowCount; row++) {
-            nulls[row] = arguments[1].isNull(row);
-            for (Object element : nulls[row] ? List.of() : (List<?>) ((ObjectVector) arguments[1]).values()[row]) {
+            nulls[row] = arrays.isNull(row);
+            for (int offset = 0; offset < arrays.getLength(row); offset++) {
                 rows.add(row);
-                elements.appendValue(element);
-                if (rows.size() == Batch.TARGET_ROW_COUNT || elements.getRetainedBytes() > MAX_ELEMENT_BYTES) {
-                    testElements(arguments[0], rows, elements.build(), results, nulls);
-                    elements = VectorBuilder.create(elementType, rows.size());
+                elementIndexes.add(arrays.starts()[row] + offset);
+                if (rows.size() == Batch.TARGET_ROW_COUNT) {
+                    testElements(
+                            arguments[0],
+                            rows,
+                            arrays.elements().gatherRows(elementIndexes.elements(), rows.size()),
+                            results,
+                            nulls);
+                    elementIndexes.clear();
                     rows.clear();
                 }
             }
         }
-        testElements(arguments[0], rows, elements.build(), results, nulls);
+        testElements(
+                arguments[0],
+                rows,
+                arrays.elements().gatherRows(elementIndexes.elements(), rows.size()),
+                results,
+                nulls);
         for (int row = 0; row < rowCount; row++) {
             nulls[row] &= results[row] == defaultResult;
         }

@@ -119,11 +119,10 @@ public final class JsonText {
             return String.valueOf(value);
         }
         if (value instanceof List<?> elements) {
-            boolean isRecord = type.kind() == TypeKind.RECORD;
-            StringJoiner joiner = isRecord ? new StringJoiner(",", "{", "}") : new StringJoiner(",", "[", "]");
+            StringJoiner joiner =
+                    type.kind() == TypeKind.ARRAY ? new StringJoiner(",", "[", "]") : new StringJoiner(",", "{", "}");
             for (int index = 0; index < elements.size(); index++) {
-                String json = formatValue(type.children().get(isRecord ? index : 0), elements.get(index), context);
-                joiner.add(isRecord ? quoteString(type.getFieldName(index)) + ":" + json : json);
+                joiner.add(formatMember(type, index, elements.get(index), context));
                 ValueLimits.checkTextLength(joiner.length());
             }
             return joiner.toString();
@@ -136,6 +135,19 @@ public final class JsonText {
                 quoteString(text.replaceFirst(" ", "T").replaceFirst("(T.*[+-]\\d\\d)( BC)?$", "$1:00$2"));
             default -> quoteString(text);
         };
+    }
+
+    /** Converts the element, entry or field at index of a value of containerType. */
+    private static String formatMember(
+            DataType containerType, int index, @Nullable Object member, EvaluationContext context) {
+        if (containerType.kind() == TypeKind.MAP && member instanceof List<?> entry) {
+            return formatKey(containerType.getKeyType(), entry.getFirst(), context) + ":"
+                    + formatValue(containerType.getValueType(), entry.getLast(), context);
+        }
+        String json = formatValue(containerType.getChildType(index), member, context);
+        return containerType.kind() == TypeKind.ARRAY
+                ? json
+                : quoteString(containerType.getFieldName(index)) + ":" + json;
     }
 
     /** Converts a boxed SQL value to the key of an object. */
@@ -162,7 +174,7 @@ public final class JsonText {
     }
 
     /** Returns the original text of the value at which parser stands, and moves to its last token. */
-    private static String readValue(JsonParser parser, String json) {
+    static String readValue(JsonParser parser, String json) {
         int start = (int) parser.currentTokenLocation().getCharOffset();
         boolean isDelimited = parser.currentToken().isStructStart() || parser.currentToken() == JsonToken.VALUE_STRING;
         parser.skipChildren().finishToken();
@@ -200,7 +212,7 @@ public final class JsonText {
         return output.append('"').toString();
     }
 
-    private static JsonParser createParser(String text) {
+    static JsonParser createParser(String text) {
         return FACTORY.createParser(ObjectReadContext.empty(), text);
     }
 }

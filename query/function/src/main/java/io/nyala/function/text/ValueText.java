@@ -40,9 +40,14 @@ public final class ValueText {
             case UUID -> BinaryText.parseUuid(text);
             case JSON -> JsonText.validateJson(text);
             case JSONB -> JsonbText.normalizeJson(JsonText.validateJson(text));
-            case ARRAY ->
-                CompositeText.parseArray(
-                        text, element -> parseValue(type.getElementType(), element, truncatesText, context));
+            case ARRAY, STRUCT, MAP ->
+                type.isNested()
+                        ? NestedText.parseValue(
+                                type,
+                                text,
+                                (scalarType, scalarText) -> parseValue(scalarType, scalarText, truncatesText, context))
+                        : CompositeText.parseArray(
+                                text, element -> parseValue(type.getElementType(), element, truncatesText, context));
             case RECORD ->
                 throw new NyalaException(
                         FEATURE_NOT_SUPPORTED, "input of anonymous composite types is not implemented");
@@ -63,6 +68,7 @@ public final class ValueText {
             case BigDecimal number -> number.toPlainString();
             case Interval interval -> formatInterval(interval);
             case ByteString bytes -> "\\x" + HexFormat.of().formatHex(bytes.toByteArray());
+            case List<?> _ when type.isNested() -> JsonText.formatValue(type, value, context);
             case List<?> elements -> CompositeText.formatElements(type, elements, context);
             case Long oid
             when TypeCategory.isObjectName(type.kind()) ->

@@ -35,7 +35,7 @@ public record Estimate(double rowCount, double rowBytes, int nodeCount, ColumnEs
                 case LONG, DOUBLE -> Long.BYTES;
                 case INT128 -> 2 * Long.BYTES;
                 case BYTES -> Integer.BYTES + (maxLength == 0 ? DEFAULT_TEXT_BYTES : Math.min(maxLength, 100) * 0.6);
-                case OBJECT -> OBJECT_BYTES;
+                case OBJECT, LIST, STRUCT -> OBJECT_BYTES;
             };
         }
         return rowBytes;

@@ -1,0 +1,39 @@
+package io.nyala.parquet.read;
+
+import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.ColumnChunk;
+import io.nyala.parquet.footer.FileColumn.Leaf;
+import io.nyala.parquet.footer.RowGroup;
+import io.nyala.vector.DataType;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The converter, buffers and open pages of one leaf of a column. */
+final class LeafReader {
+    final Leaf column;
+    final DataType type;
+    final ReadBuffers buffers = new ReadBuffers();
+    private final ValueConverter converter;
+    private @Nullable PageReader pages;
+
+    /** type must hold every value of column. */
+    LeafReader(Leaf column, DataType type, boolean requiresExactValues) {
+        this.column = column;
+        this.type = type;
+        ValueConverter found = Objects.requireNonNull(ValueConverter.findConverter(column.scalar(), type));
+        converter = requiresExactValues ? found.requireExactValues() : found;
+    }
+
+    PageReader openPages(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc) {
+        pages = new PageReader(column, converter, buffers, input, getChunk(rowGroup), verifiesCrc);
+        return pages;
+    }
+
+    PageReader getPages() {
+        return Objects.requireNonNull(pages);
+    }
+
+    ColumnChunk getChunk(RowGroup rowGroup) {
+        return rowGroup.chunks().get(column.chunkIndex());
+    }
+}
