@@ -52,7 +52,10 @@ final class PackedGroupTable implements GroupTable {
 
     /** Whether equal values of type are identical, so that groups can share one. 0 and -0, or 1.0 and 1.00, are not. */
     static boolean canPack(DataType type) {
-        return type.getPhysicalType() != PhysicalType.DOUBLE && type.getPhysicalType() != PhysicalType.OBJECT;
+        return switch (type.getPhysicalType()) {
+            case LONG, INT128, BYTES -> true;
+            case DOUBLE, OBJECT, LIST, STRUCT -> false;
+        };
     }
 
     @Override
