@@ -52,6 +52,12 @@ public final class Analyzer {
         return runAnalysis(createLiteralBinder(), scope -> new InsertAnalyzer(scope, table, insert).analyzeSource());
     }
 
+    /** The caller checks the privileges to change table. SELECT is checked if the statement reads one of its columns. */
+    public ChangedRows analyzeModification(TableMetadata table, Statement.ModifyRows statement) {
+        return runUntilStable(
+                createLiteralBinder(), scope -> new ModificationAnalyzer(scope, table, statement).analyzeChanges());
+    }
+
     /** Evaluates an expression without columns or subqueries, with an assignment cast to type. */
     public Literal evaluateConstant(SqlExpression expression, DataType type) {
         Expression value =
@@ -68,16 +74,19 @@ public final class Analyzer {
         return TypeResolver.resolveExactType(typeName);
     }
 
-    /** Runs analysis a second time if the first learned something that its earlier parts depend on. */
     private AnalyzedQuery runAnalysis(LiteralBinder literalBinder, Function<Scope, QueryPlan> analysis) {
+        return runUntilStable(literalBinder, scope -> scope.state().createResult(analysis.apply(scope)));
+    }
+
+    /** Runs analysis a second time if the first learned something that its earlier parts depend on. */
+    private <T> T runUntilStable(LiteralBinder literalBinder, Function<Scope, T> analysis) {
         Scope scope = createScope(false, literalBinder);
-        QueryPlan plan = analysis.apply(scope);
+        T result = analysis.apply(scope);
         if (parameters.hasUntypedOutput() || scope.state().needsRowMarkers()) {
             parameters.fixTypes();
-            scope = createScope(scope.state().needsRowMarkers(), literalBinder);
-            plan = analysis.apply(scope);
+            return analysis.apply(createScope(scope.state().needsRowMarkers(), literalBinder));
         }
-        return scope.state().createResult(plan);
+        return result;
     }
 
     private LiteralBinder createLiteralBinder() {

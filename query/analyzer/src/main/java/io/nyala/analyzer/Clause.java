@@ -16,6 +16,9 @@ enum Clause {
     FROM("FROM"),
     VALUES("VALUES"),
     LIMIT("LIMIT"),
+    ASSIGNMENT("UPDATE or MERGE"),
+    MERGE_CONDITION("MERGE WHEN conditions"),
+    RETURNING("RETURNING"),
     CONSTANT("this constant expression");
 
     private final String description;

@@ -6,7 +6,6 @@ import io.nyala.analyzer.QueryPlan.OutputColumn;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Query.CommonTable;
 import io.nyala.plan.PlanNode.Project;
 import java.util.ArrayList;
@@ -38,21 +37,18 @@ final class CommonTableBinding {
         this.activeTables = activeTables;
     }
 
-    /** Analyzes the WITH clause of query, unreferenced entries too, and returns the scope in which it is visible. */
-    static Scope declareTables(Scope outerScope, Query query) {
-        if (query.commonTables().isEmpty()) {
+    /** Analyzes a WITH clause, unreferenced entries too, and returns the scope in which it is visible. */
+    static Scope declareTables(Scope outerScope, List<CommonTable> definitions, boolean isRecursive) {
+        if (definitions.isEmpty()) {
             return outerScope;
         }
         Map<String, CommonTableBinding> tables = new LinkedHashMap<>();
         Scope fullScope = outerScope.createChild(tables);
         Scope earlierTablesScope = outerScope;
         List<CommonTableBinding> activeTables = new ArrayList<>();
-        for (CommonTable definition : query.commonTables()) {
+        for (CommonTable definition : definitions) {
             CommonTableBinding table = new CommonTableBinding(
-                    definition,
-                    query.isRecursive() ? fullScope : earlierTablesScope,
-                    query.isRecursive(),
-                    activeTables);
+                    definition, isRecursive ? fullScope : earlierTablesScope, isRecursive, activeTables);
             if (tables.put(definition.name(), table) != null) {
                 throw createError(
                         SqlState.DUPLICATE_ALIAS,

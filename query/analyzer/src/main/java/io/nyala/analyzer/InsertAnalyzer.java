@@ -5,8 +5,6 @@ import static io.nyala.analyzer.ExpressionBinder.bindExpression;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.function.CoercionContext;
-import io.nyala.function.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.Column;
@@ -68,7 +66,7 @@ final class InsertAnalyzer {
     }
 
     private Column resolveColumn(String name, Set<Column> namedColumns) {
-        Column column = table.findColumn(name).orElseThrow(() -> createUndefinedColumnError(name));
+        Column column = AssignmentBinder.resolveColumn(table, name);
         if (!namedColumns.add(column)) {
             throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
         }
@@ -141,27 +139,6 @@ final class InsertAnalyzer {
     }
 
     private Expression coerceValue(Expression value, int sourceIndex) {
-        Column target = targets.get(sourceIndex);
-        if (!TypeCoercion.canCoerce(value.type(), target.type(), CoercionContext.ASSIGNMENT)) {
-            throw new NyalaException(
-                            SqlState.DATATYPE_MISMATCH,
-                            "column \"%s\" is of type %s but expression is of type %s"
-                                    .formatted(
-                                            target.name(),
-                                            TypeResolver.removeModifiers(target.type()),
-                                            TypeResolver.removeModifiers(value.type())))
-                    .withHint("You will need to rewrite or cast the expression.");
-        }
-        return scope.coerceExpression(value, target.type(), CoercionContext.ASSIGNMENT);
-    }
-
-    private NyalaException createUndefinedColumnError(String name) {
-        return new NyalaException(
-                        SqlState.UNDEFINED_COLUMN,
-                        "column \"" + name + "\" of relation \"" + table.getName() + "\" does not exist")
-                .withHint(Errors.suggestName(
-                        "column",
-                        name,
-                        table.getColumns().stream().map(Column::name).toList()));
+        return AssignmentBinder.coerceValue(scope, value, targets.get(sourceIndex));
     }
 }

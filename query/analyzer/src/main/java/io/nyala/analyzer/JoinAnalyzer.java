@@ -185,8 +185,7 @@ final class JoinAnalyzer {
                 kind == JoinKind.SEMI ? mark : new Not(mark));
     }
 
-    private static PlanNode planInnerJoin(
-            Scope scope, PlanNode left, PlanNode right, Expression condition, boolean isLateral) {
+    static PlanNode planInnerJoin(Scope scope, PlanNode left, PlanNode right, Expression condition, boolean isLateral) {
         if (!isLateral && listPlaceholders(scope, condition).isEmpty()) {
             return new Join(JoinKind.INNER, left, right, List.of(), condition, null);
         }
@@ -205,7 +204,7 @@ final class JoinAnalyzer {
      * A subquery in the condition is evaluated on the side that it refers to. If one refers to both sides, the whole
      * condition becomes a filter on the padded side, which then depends on the other.
      */
-    private static PlanNode planOuterJoin(
+    static PlanNode planOuterJoin(
             Scope scope, JoinKind kind, FromItem left, FromItem right, Expression condition, boolean isLateral) {
         List<Expression> leftPlaceholders = new ArrayList<>();
         List<Expression> rightPlaceholders = new ArrayList<>();

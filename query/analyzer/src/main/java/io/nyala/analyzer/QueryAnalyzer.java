@@ -17,7 +17,7 @@ final class QueryAnalyzer {
     /** The result's root can emit more columns than its outputs. */
     static QueryPlan analyzeQuery(Scope outerScope, Query query) {
         outerScope.state().countRelations(1);
-        Scope scope = CommonTableBinding.declareTables(outerScope, query);
+        Scope scope = CommonTableBinding.declareTables(outerScope, query.commonTables(), query.isRecursive());
         return switch (query.body()) {
             case SelectBlock select -> SelectAnalyzer.analyzeSelect(scope, select, query);
             case ValuesList values ->

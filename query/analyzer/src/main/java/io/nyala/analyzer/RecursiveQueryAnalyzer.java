@@ -43,7 +43,7 @@ final class RecursiveQueryAnalyzer {
         if (!(query.body() instanceof SetOperation operation) || operation.operator() != SetOperator.UNION) {
             return QueryAnalyzer.analyzeQuery(outerScope, query);
         }
-        Scope scope = CommonTableBinding.declareTables(outerScope, query);
+        Scope scope = CommonTableBinding.declareTables(outerScope, query.commonTables(), query.isRecursive());
         QueryPlan anchorPlan = QueryAnalyzer.analyzeQuery(scope, operation.left());
         anchor = anchorPlan;
         QueryPlan step = QueryAnalyzer.analyzeQuery(scope, operation.right());

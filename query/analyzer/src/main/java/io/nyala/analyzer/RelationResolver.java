@@ -17,9 +17,7 @@ import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.TableReference.NamedRelation;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.SecurityBarrier;
-import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.VirtualScan;
 import io.nyala.plan.VirtualTable;
 import io.nyala.vector.DataType;
@@ -65,6 +63,10 @@ final class RelationResolver {
         }
         QueryPlan plan = commonTable.planReference();
         return new FromItem(plan.root(), Namespace.ofItem(name.getName(), null, plan.getFields()));
+    }
+
+    static void checkReadable(Scope scope, NamedRelation syntax, Relation relation) {
+        new RelationResolver(scope, syntax).checkReadable(relation);
     }
 
     private FromItem resolveStoredName(QualifiedName name) {
@@ -227,16 +229,7 @@ final class RelationResolver {
 
     private PlanNode planTable(TableMetadata table) {
         scope.state().recordTableRead(table.getId());
-        List<Integer> partitionKeyIds =
-                table.getPartitionKey().stream().map(column -> column.id()).toList();
-        List<ScanColumn> scanColumns = new ArrayList<>();
-        List<Column> outputs = new ArrayList<>();
-        for (var column : table.getColumns()) {
-            Column output = scope.allocateColumn(column.name(), column.type());
-            outputs.add(output);
-            scanColumns.add(new ScanColumn(output, column.id(), partitionKeyIds.indexOf(column.id())));
-        }
-        return new TableScan(0, table.getId(), table.getName(), scanColumns, Literal.TRUE, outputs, false);
+        return TableScans.createScan(table, context.columnAllocator());
     }
 
     private PlanNode planView(ViewMetadata nestedView) {

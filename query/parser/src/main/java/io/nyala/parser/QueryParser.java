@@ -103,7 +103,7 @@ final class QueryParser {
         } else if (tokens.acceptToken("table")) {
             return SelectParser.createTableQuery(tokens.readQualifiedName(), List.of());
         }
-        tokens.rejectFeature("a data-modifying statement inside a query", "insert", "update", "delete");
+        tokens.rejectFeature("a data-modifying statement inside a query", "insert", "update", "delete", "merge");
         return new Query(SelectParser.parseSelect(tokens));
     }
 

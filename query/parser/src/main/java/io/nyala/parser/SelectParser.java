@@ -133,7 +133,7 @@ final class SelectParser {
         return new Query(new SelectBlock(false, List.of(), items, from, null, List.of(), false, null, List.of(), null));
     }
 
-    private static SelectItem parseItem(TokenStream tokens) {
+    static SelectItem parseItem(TokenStream tokens) {
         int position = tokens.getPosition();
         if (tokens.acceptToken("*")) {
             return new SelectItem(new Star(List.of(), parseExcludedColumns(tokens), position), null);

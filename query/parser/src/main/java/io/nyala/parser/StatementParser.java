@@ -31,7 +31,8 @@ final class StatementParser {
     private static Statement parseStatement(TokenStream tokens) {
         String keyword = tokens.peekSyntax();
         return switch (keyword) {
-            case "select", "values", "table", "with", "(", "insert" -> parseQueryOrInsert(tokens);
+            case "select", "values", "table", "with", "(", "insert", "update", "delete", "merge" ->
+                parseQueryOrWrite(tokens);
             case "explain" -> parseExplain(tokens);
             case "copy" -> CopyParser.parseCopy(tokens);
             case "create" -> DefinitionParser.parseCreate(tokens);
@@ -55,18 +56,19 @@ final class StatementParser {
             case "deallocate" -> parseDeallocate(tokens);
             case "analyze", "analyse", "vacuum" -> parseMaintenance(tokens);
             case "call" -> parseCall(tokens);
-            case "update", "delete", "merge" ->
-                throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT))
-                        .withHint(
-                                "To remove whole partitions, use ALTER TABLE ... DROP PARTITION. To change other rows, write the rows to keep into a new table with CREATE TABLE AS, and rename it.");
+
             case "comment", "do", "listen", "notify", "lock", "refresh", "reindex", "cluster", "checkpoint" ->
                 throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
             default -> throw tokens.createSyntaxError();
         };
     }
 
-    private static Statement parseQueryOrInsert(TokenStream tokens) {
+    private static Statement parseQueryOrWrite(TokenStream tokens) {
         WithClause withClause = QueryParser.parseWithClause(tokens);
+        String keyword = tokens.acceptAny("delete", "update", "merge");
+        if (keyword != null) {
+            return ModificationParser.parseModification(tokens, withClause, keyword);
+        }
         if (!tokens.acceptToken("insert")) {
             return new Statement.Select(QueryParser.parseQueryAfter(tokens, withClause));
         }
@@ -134,7 +136,7 @@ final class StatementParser {
         Statement statement = switch (firstToken.getSyntax()) {
             case "create" -> DefinitionParser.parseCreate(tokens);
             case "execute" -> parseExecute(tokens);
-            default -> parseQueryOrInsert(tokens);
+            default -> parseQueryOrWrite(tokens);
         };
         if (firstToken.getSyntax().equals("create") && !(statement instanceof Statement.CreateTableAs)) {
             throw tokens.createSyntaxError(firstToken);
@@ -155,7 +157,7 @@ final class StatementParser {
         List<TypeName> types = tokens.isAt("(") ? tokens.parseParenthesizedList(TypeParser::parseType) : List.of();
         tokens.expectTokens("as");
         Token firstToken = tokens.peekToken();
-        Statement statement = parseQueryOrInsert(tokens);
+        Statement statement = parseQueryOrWrite(tokens);
         return new Statement.Prepare(
                 name,
                 types,

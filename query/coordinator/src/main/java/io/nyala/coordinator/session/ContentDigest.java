@@ -11,8 +11,11 @@ import java.util.List;
 final class ContentDigest {
     private ContentDigest() {}
 
-    /** Never returns 0, which stands for an unknown digest. */
+    /** Returns 0, which stands for an unknown digest, only if changes rewrite files: a repetition finds other rows. */
     static long computeDigest(List<Change> changes) {
+        if (changes.stream().anyMatch(Change.DeleteFiles.class::isInstance)) {
+            return 0;
+        }
         long digest = 0;
         for (Change change : changes) {
             digest += switch (change) {

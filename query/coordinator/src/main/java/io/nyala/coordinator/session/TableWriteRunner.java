@@ -34,9 +34,14 @@ public final class TableWriteRunner {
 
     /** @param inputColumns one output of input for each column of the table, with exactly its type */
     public Plan planWrite(Scope scope, PlanNode input, List<Expression.Column> inputColumns) {
-        PlanNode write = TableWrites.createWrite(
-                table, addNotNullChecks(input, inputColumns), inputColumns, scope.columnAllocator());
+        PlanNode write = createWrite(scope, input, inputColumns);
         return context.createPlan(scope, write, write.getOutputColumns());
+    }
+
+    /** Returns the node that planWrite plans. */
+    public PlanNode.TableWrite createWrite(Scope scope, PlanNode input, List<Expression.Column> inputColumns) {
+        return TableWrites.createWrite(
+                table, addNotNullChecks(input, inputColumns), inputColumns, scope.columnAllocator());
     }
 
     /** Plans the write of batches that the coordinator supplies, with all of the table's columns in order. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class Transaction {
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
     private final RemovalChecks removalChecks = new RemovalChecks();
     private int statementCount;
+    private long lockWriteId;
     private boolean isBlock;
     private boolean isFailed;
     private boolean hasReadSnapshot;
@@ -88,6 +90,15 @@ public final class Transaction {
     /** Makes the commit close writeId, or a rollback abort it. */
     public void addWrite(long writeId) {
         writeIds.add(writeId);
+    }
+
+    /** Returns the write that owns this transaction's locks, and opens it with writeOpener if there is none. */
+    long getLockWriteId(LongSupplier writeOpener) {
+        if (!writeIds.contains(lockWriteId)) {
+            lockWriteId = writeOpener.getAsLong();
+            addWrite(lockWriteId);
+        }
+        return lockWriteId;
     }
 
     /** Applies the session's load label, if it has one, to a table that this transaction writes. */
@@ -147,6 +158,9 @@ public final class Transaction {
 
     void markFailed() {
         isFailed = true;
+        if (savepoints.isEmpty() && writeIds.remove(Long.valueOf(lockWriteId))) {
+            metadata.abortWrite(lockWriteId);
+        }
     }
 
     /** Returns the snapshot that all statements read under REPEATABLE READ, once the first has run. */

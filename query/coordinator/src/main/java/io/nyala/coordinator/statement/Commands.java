@@ -13,6 +13,7 @@ public final class Commands {
             case Statement.Select select ->
                 SleepCommand.matchQuery(select.query()).orElseGet(() -> new SelectCommand(select.query()));
             case Statement.Insert insert -> new InsertCommand(insert);
+            case Statement.ModifyRows modify -> new ModifyRowsCommand(modify);
             case Statement.Explain explain -> new ExplainCommand(explain);
             case Statement.CopyFrom copy -> new CopyFromCommand(copy);
             case Statement.CopyTo copy -> new CopyToCommand(copy);

@@ -34,7 +34,9 @@ final class ExplainCommand implements Command {
         if (command instanceof Explainable explainable) {
             return explainable;
         }
-        throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "EXPLAIN supports queries, INSERT and EXECUTE only");
+        throw new NyalaException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "EXPLAIN supports queries, INSERT, UPDATE, DELETE, MERGE and EXECUTE only");
     }
 
     @Override

@@ -91,15 +91,18 @@ final class SelectCommand implements Explainable {
 
     private Planned planQuery(StatementContext context, Scope scope) {
         AnalyzedQuery analyzed = scope.analyzer().analyzeQuery(query);
-        List<ResultColumn> columns = analyzed.columns().stream()
-                .map(column -> new ResultColumn(
-                        column.name(), column.column().type(), column.tableId(), column.columnNumber()))
-                .toList();
         return new Planned(
-                columns,
+                describeResult(analyzed.columns()),
                 context.isDescribing()
                         ? null
                         : context.createPlan(scope, analyzed.root(), analyzed.getResultColumns()));
+    }
+
+    static List<ResultColumn> describeResult(List<AnalyzedQuery.ResultColumn> columns) {
+        return columns.stream()
+                .map(column -> new ResultColumn(
+                        column.name(), column.column().type(), column.tableId(), column.columnNumber()))
+                .toList();
     }
 
     /** Connection pools send such a query to check a connection. It reads no metadata, so it needs no fence. */

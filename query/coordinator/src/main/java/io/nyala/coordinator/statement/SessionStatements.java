@@ -23,10 +23,7 @@ final class SessionStatements {
     }
 
     static CommandResult prepareStatement(Statement.Prepare prepare, Session session) {
-        Statement body = prepare.statement().statement();
-        if (!(body instanceof Statement.Select || body instanceof Statement.Insert)) {
-            throw new NyalaException(SqlState.SYNTAX_ERROR, "PREPARE accepts queries and INSERT only");
-        }
+
         PreparedStatement statement = new PreparedStatement(
                 prepare.statement(),
                 prepare.parameterTypes().stream().map(Analyzer::resolveType).toList());

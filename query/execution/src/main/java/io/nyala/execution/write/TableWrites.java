@@ -2,16 +2,19 @@ package io.nyala.execution.write;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Column;
+import io.nyala.metadata.NewFile;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.SortKey;
+import io.nyala.plan.SystemColumns;
 import io.nyala.plan.VirtualTable;
 import io.nyala.storage.write.SortOrder;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,14 +44,51 @@ public final class TableWrites {
                 allocator.allocateColumn("files", DataType.BYTEA));
     }
 
+    /** Returns write with fileId as a last partition key column, so that it keeps the rows of different files apart. */
+    public static PlanNode.TableWrite addFileKey(PlanNode.TableWrite write, Expression.Column fileId) {
+        List<PlanNode.ScanColumn> columns = new ArrayList<>(write.columns());
+        int keyIndex = (int) columns.stream()
+                .filter(column -> column.partitionKeyIndex() >= 0)
+                .count();
+        columns.add(new PlanNode.ScanColumn(fileId, SystemColumns.FILE_ID, keyIndex));
+        return new PlanNode.TableWrite(
+                write.input(),
+                write.tableId(),
+                columns,
+                Stream.concat(write.columnNames().stream(), Stream.of(fileId.name()))
+                        .toList(),
+                write.sortColumnIds(),
+                write.boundColumnIds(),
+                write.output());
+    }
+
+    /** Returns a file of a write from addFileKey, with only the table's partition values. */
+    public static NewFile removeFileKey(NewFile file) {
+        return new NewFile(
+                file.fileId(),
+                file.sizeBytes(),
+                file.rowCount(),
+                file.checksum(),
+                file.workerNames(),
+                file.columnMapping(),
+                file.partitionValues().subList(0, file.partitionValues().size() - 1),
+                file.attributes());
+    }
+
     /** Returns a scan of batches, which have all columns of table in order. */
     public static PlanNode createScan(
             TableMetadata table, Iterable<Batch> batches, double estimatedRowCount, ColumnAllocator allocator) {
         List<Expression.Column> outputs = table.getColumns().stream()
                 .map(column -> allocator.allocateColumn(column.name(), column.type()))
                 .toList();
+        return createScan("client rows", outputs, batches, estimatedRowCount);
+    }
+
+    /** Returns a scan, shown as name, of batches that have one vector for each of outputs. */
+    public static PlanNode createScan(
+            String name, List<Expression.Column> outputs, Iterable<Batch> batches, double estimatedRowCount) {
         return new PlanNode.VirtualScan(
-                new ClientRows(table.getColumns(), batches, estimatedRowCount),
+                new CoordinatorRows(name, outputs, batches, estimatedRowCount),
                 outputs,
                 IntStream.range(0, outputs.size()).boxed().toList(),
                 Expression.Literal.TRUE);
@@ -68,21 +108,22 @@ public final class TableWrites {
                         .toList();
     }
 
-    private record ClientRows(List<Column> columns, Iterable<Batch> batches, double estimatedRowCount)
+    private record CoordinatorRows(
+            String name, List<Expression.Column> columns, Iterable<Batch> batches, double estimatedRowCount)
             implements VirtualTable {
         @Override
         public String getName() {
-            return "client rows";
+            return name;
         }
 
         @Override
         public List<String> getColumnNames() {
-            return columns.stream().map(Column::name).toList();
+            return columns.stream().map(Expression.Column::name).toList();
         }
 
         @Override
         public List<DataType> getColumnTypes() {
-            return columns.stream().map(Column::type).toList();
+            return columns.stream().map(Expression.Column::type).toList();
         }
 
         @Override

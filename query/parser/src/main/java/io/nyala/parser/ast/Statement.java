@@ -26,6 +26,28 @@ public sealed interface Statement {
     /** @param value null if one of the last columns of the source supplies the value */
     record PartitionValue(String columnName, @Nullable SqlExpression value, int position) {}
 
+    /**
+     * DELETE, UPDATE or MERGE, as command says.
+     *
+     * @param sources the items of USING or FROM
+     * @param condition that of WHERE, or of MERGE's ON
+     * @param actions only MERGE has more than one
+     */
+    record ModifyRows(
+            String command,
+            List<Query.CommonTable> commonTables,
+            boolean isRecursive,
+            TableReference.NamedRelation target,
+            List<TableReference> sources,
+            @Nullable SqlExpression condition,
+            List<RowAction> actions,
+            List<Query.SelectItem> returning)
+            implements Statement {
+        public boolean isMerge() {
+            return command.equals("MERGE");
+        }
+    }
+
     record Explain(Statement statement, boolean isAnalyze, boolean isVerbose) implements Statement {}
 
     /**

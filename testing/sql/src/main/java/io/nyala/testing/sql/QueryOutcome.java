@@ -52,13 +52,17 @@ public record QueryOutcome(
             }
             return new QueryOutcome(columnNames, typeNames, rows, null, "");
         } catch (SQLException exception) {
-            return new QueryOutcome(
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    requireNonNullElse(exception.getSQLState(), ""),
-                    String.valueOf(exception.getMessage()));
+            return ofError(exception);
         }
+    }
+
+    public static QueryOutcome ofError(SQLException exception) {
+        return new QueryOutcome(
+                List.of(),
+                List.of(),
+                List.of(),
+                requireNonNullElse(exception.getSQLState(), ""),
+                String.valueOf(exception.getMessage()));
     }
 
     /** Uses the type OID, because ResultSetMetaData.getColumnTypeName queries the catalog for each table column. */

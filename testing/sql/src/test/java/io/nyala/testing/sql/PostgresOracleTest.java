@@ -1,14 +1,11 @@
 package io.nyala.testing.sql;
 
-import io.nyala.testing.sql.PostgresServer;
-import io.nyala.testing.sql.QueryOutcome;
-import io.nyala.testing.sql.OutcomeComparison;
-import org.junit.jupiter.api.io.CleanupMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.testing.sql.logic.SqliteSuiteRunner;
 import io.nyala.testing.sql.random.DifferentialRun;
+import io.nyala.testing.sql.random.ModificationRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Compares a four-worker cluster with PostgreSQL. The defaults are a quick slice; system properties enlarge it. */
@@ -51,6 +49,8 @@ class PostgresOracleTest {
 
     /** The spilling run has schemas of its own, in the same PostgreSQL database. */
     private static final long SPILL_SEED_OFFSET = 1_000_000;
+
+    private static final long MODIFICATION_SEED_OFFSET = 2_000_000;
 
     private static PostgresServer postgres;
     private static LocalCluster cluster;
@@ -104,6 +104,27 @@ class PostgresOracleTest {
             });
         }
         runComparisons(nyala, comparisons);
+    }
+
+    @Test
+    void matchesOnRandomModifications() throws Exception {
+        List<Comparison> comparisons = new ArrayList<>();
+        int statementCount = QUERIES_PER_SCHEMA / 5;
+        for (int index = 0; index < SCHEMA_COUNT; index++) {
+            long seed = FIRST_SEED + MODIFICATION_SEED_OFFSET + index;
+            comparisons.add((nyalaConnection, postgresConnection) -> {
+                ModificationRun.Report report = new ModificationRun(nyalaConnection, postgresConnection, seed)
+                        .compareStatements(statementCount);
+                if (report.difference() != null) {
+                    return List.of(report.difference());
+                }
+                System.out.printf(
+                        "schema %d: %d of %d statements changed rows%n", seed, report.effectiveCount(), statementCount);
+                assertThat(report.effectiveCount()).isGreaterThan(statementCount / 5);
+                return List.of();
+            });
+        }
+        runComparisons(cluster, comparisons);
     }
 
     @Test

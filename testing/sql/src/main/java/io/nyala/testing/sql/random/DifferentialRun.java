@@ -141,7 +141,7 @@ public final class DifferentialRun {
         return QueryOutcome.executeStatement(connection, invocation.sql());
     }
 
-    private void loadSchema(RandomSchema schema) throws SQLException {
+    void loadSchema(RandomSchema schema) throws SQLException {
         List<String> statements = new ArrayList<>(List.of(
                 "DROP SCHEMA IF EXISTS random_" + schemaSeed + " CASCADE",
                 "CREATE SCHEMA random_" + schemaSeed,
@@ -161,7 +161,7 @@ public final class DifferentialRun {
     }
 
     /** Without CHECK_BENEFITS the optimizer applies its cost-based rewrites even to tiny tables. */
-    private static String chooseDisabledRules(Choices choices, QueryGenerator.GeneratedQuery query) {
+    static String chooseDisabledRules(Choices choices, QueryGenerator.GeneratedQuery query) {
         int percent = choices.chooseFrom(List.of(0, 15, 15, 50, 100));
         boolean isShuffled = choices.chooseWithPercent(40);
         boolean skipsBenefitChecks = percent == 0 || choices.chooseWithPercent(50);

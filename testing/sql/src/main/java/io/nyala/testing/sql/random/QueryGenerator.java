@@ -12,7 +12,7 @@ final class QueryGenerator {
     /** @param isOrdered whether the query defines the order of all its rows */
     record GeneratedQuery(String sql, boolean isOrdered, boolean readsLargeTables) {}
 
-    private record Source(String sql, List<TypedSql> columns) {}
+    record Source(String sql, List<TypedSql> columns) {}
 
     private record SharedTable(String name, List<ValueType> types) {}
 
@@ -88,7 +88,7 @@ final class QueryGenerator {
         return "(SELECT " + value + " FROM generate_series(1, 2) g ORDER BY g LIMIT 1)";
     }
 
-    private String generateWithClause() {
+    String generateWithClause() {
         if (choices.chooseWithPercent(25)) {
             Source edges = readTable(choices.chooseFrom(schema.getSmallTables()));
             commonTables.add(new SharedTable("w", List.of(ValueType.INTEGER, ValueType.INTEGER, ValueType.TEXT)));
@@ -280,7 +280,7 @@ final class QueryGenerator {
                         "ROLLUP (" + list + ")", "CUBE (" + list + ")", "GROUPING SETS (" + list + ", (" + list + "))");
     }
 
-    private Source generateSource(List<TypedSql> outerColumns) {
+    Source generateSource(List<TypedSql> outerColumns) {
         Source source = generatePrimary(outerColumns);
         boolean canJoin =
                 !readsLargeTables || RandomSchema.isKey(source.columns().getFirst());
@@ -368,7 +368,7 @@ final class QueryGenerator {
                         .toList());
     }
 
-    private Source readTable(RandomSchema.Table table) {
+    Source readTable(RandomSchema.Table table) {
         tableBudget--;
         String alias = "r" + aliasCount++;
         return new Source(
@@ -378,7 +378,7 @@ final class QueryGenerator {
                         .toList());
     }
 
-    private ExpressionGenerator createExpressions(List<TypedSql> localColumns, List<TypedSql> outerColumns) {
+    ExpressionGenerator createExpressions(List<TypedSql> localColumns, List<TypedSql> outerColumns) {
         return new ExpressionGenerator(choices, this, localColumns, outerColumns);
     }
 }

@@ -1,0 +1,224 @@
+package io.nyala.coordinator.modification;
+
+import io.nyala.analyzer.ChangedRows;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.attempt.AttemptProfile;
+import io.nyala.coordinator.attempt.QueryResult;
+import io.nyala.coordinator.session.FileLocker;
+import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.spool.ResultSpool;
+import io.nyala.execution.write.TableWrites;
+import io.nyala.execution.write.WriteResult;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.parser.ast.Statement;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.Batch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One DELETE, UPDATE or MERGE on one snapshot. It finds the files with changed rows, locks them, and writes their
+ * replacements. The changed rows are either computed once and spooled on the coordinator, or again by each step.
+ */
+public final class Modification implements AutoCloseable {
+    /** Above this many changed rows, repeating their query on the workers beats passing them through the coordinator. */
+    private static final long MAX_SPOOLED_ROW_COUNT = 250_000;
+
+    /** Every worker receives the file ids of a lock, so a statement with more files locks the table. */
+    private static final int MAX_LOCKED_FILE_COUNT = 10_000;
+
+    private enum Spooling {
+        NEVER,
+        IF_SMALL,
+        ALWAYS
+    }
+
+    private final StatementContext context;
+    private final Scope scope;
+    private final Statement.ModifyRows statement;
+    private final TableMetadata table;
+    private final TableWriteRunner writer;
+    private final Spooling spooling;
+    private final Plan searchPlan;
+    private ChangedRows rows;
+    private @Nullable QueryResult searchResult;
+    private long rowCount;
+
+    public Modification(
+            StatementContext context, Scope scope, Statement.ModifyRows statement, ChangedRows changedRows) {
+        this.context = context;
+        this.scope = scope;
+        this.statement = statement;
+        table = changedRows.table();
+        writer = new TableWriteRunner(context, table);
+        boolean mayReturnDuplicates =
+                !statement.returning().isEmpty() && !statement.sources().isEmpty() && !statement.isMerge();
+        rows = mayReturnDuplicates
+                ? RewritePlanner.removeDuplicates(changedRows, scope.columnAllocator())
+                : changedRows;
+        spooling = chooseSpooling(context, statement, rows);
+        searchPlan = switch (spooling) {
+            case NEVER -> planCounts();
+            case IF_SMALL ->
+                context.createPlan(
+                        scope, new PlanNode.Limit(rows.root(), 0, MAX_SPOOLED_ROW_COUNT + 1), rows.listColumns());
+            case ALWAYS -> context.createPlan(scope, rows.root(), rows.listColumns());
+        };
+    }
+
+    /** Returns the plan of the first step, which finds the changed rows. */
+    public Plan getSearchPlan() {
+        return searchPlan;
+    }
+
+    public AttemptProfile getSearchProfile() {
+        return Objects.requireNonNull(searchResult).profile();
+    }
+
+    /** Adds the changes to the transaction. Returns false, and adds none, if a file with a changed row has left the table. */
+    public boolean tryApply(boolean isProfiled) {
+        FileChanges changes = findChanges(isProfiled);
+        List<Long> fileIds = changes.listFileIds();
+        if (changes.hasDuplicates() && statement.isMerge()) {
+            throw new NyalaException(SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
+                    .withHint("Ensure that not more than one source row matches any one target row.");
+        } else if (!lockFiles(fileIds)) {
+            return false;
+        }
+        RewritePlanner planner = new RewritePlanner(
+                scope,
+                writer,
+                changes.hasDuplicates() ? RewritePlanner.removeDuplicates(rows, scope.columnAllocator()) : rows);
+        List<Change> fileChanges = new ArrayList<>();
+        if (!fileIds.isEmpty()) {
+            fileChanges.add(new Change.DeleteFiles(table.getId(), fileIds));
+        }
+        List<DataFile> rewrittenFiles = table.findFilesById(fileIds).stream()
+                .filter(file -> changes.countRemainingRows(file) > 0)
+                .toList();
+        if (!rewrittenFiles.isEmpty()) {
+            WriteResult result = runWrite(
+                    planner.createRewrite(Plans.mapList(rewrittenFiles, DataFile::fileId)),
+                    rewrittenFiles.stream()
+                            .mapToLong(changes::countRemainingRows)
+                            .sum());
+            fileChanges.add(new Change.AddFiles(
+                    table.getId(), Plans.mapList(result.files(), TableWrites::removeFileKey), result.statistics()));
+        }
+        if (changes.insertedRowCount() > 0) {
+            WriteResult result = runWrite(planner.createInsertion(), changes.insertedRowCount());
+            fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
+        }
+        context.getTransaction().labelWrite(table);
+        context.addChanges(fileChanges);
+        rowCount = changes.changedRowCount() + changes.insertedRowCount();
+        return true;
+    }
+
+    public int getTableId() {
+        return table.getId();
+    }
+
+    public long getReportedRowCount() {
+        return context.getTransaction().getReportedRowCount(scope.getSnapshot(), rowCount);
+    }
+
+    /** Returns the rows of RETURNING, which can be read until close. */
+    public Iterator<Batch> readReturnedRows() {
+        ResultSpool spool = Objects.requireNonNull(searchResult).rows();
+        return IntStream.range(0, getReportedRowCount() == 0 ? 0 : spool.getBatchCount())
+                .mapToObj(spool::readBatch)
+                .map(batch -> new Batch(
+                        Arrays.copyOf(batch.columns(), rows.returnedColumns().size()), batch.rowCount()))
+                .iterator();
+    }
+
+    @Override
+    public void close() {
+        if (searchResult != null) {
+            searchResult.close();
+        }
+    }
+
+    private static Spooling chooseSpooling(StatementContext context, Statement.ModifyRows statement, ChangedRows rows) {
+        if (RewritePlanner.isRowByRow(rows) && statement.returning().isEmpty()) {
+            return Spooling.NEVER;
+        } else if (!statement.returning().isEmpty()
+                || !PlanProperties.isDeterministic(rows.root())
+                || PlanTraversal.containsNode(rows.root(), PlanNode.VirtualScan.class::isInstance)) {
+            return Spooling.ALWAYS;
+        }
+        return context.getSession().getSettings().getDisabledRules().contains(OptionalRule.CHECK_BENEFITS)
+                ? Spooling.NEVER
+                : Spooling.IF_SMALL;
+    }
+
+    private FileChanges findChanges(boolean isProfiled) {
+        searchResult = context.runPlan(searchPlan, context.getRunOptions(true, isProfiled));
+        ResultSpool spool = searchResult.rows();
+        if (spooling == Spooling.NEVER) {
+            return FileChanges.decodeBatches(spool::readBatches);
+        } else if (spooling == Spooling.ALWAYS || spool.getRowCount() <= MAX_SPOOLED_ROW_COUNT) {
+            rows = rows.withRoot(TableWrites.createScan(
+                    "changed rows", rows.listColumns(), spool::readBatches, (double) spool.getRowCount()));
+        } else {
+            spool.close();
+        }
+        try (QueryResult counts = context.runPlan(planCounts(), context.getRunOptions(true, false))) {
+            return FileChanges.decodeBatches(counts.rows()::readBatches);
+        }
+    }
+
+    private Plan planCounts() {
+        return createPlan(FileChanges.createQuery(rows, !statement.sources().isEmpty(), scope.columnAllocator()));
+    }
+
+    /** No other session sees a file that is not committed, so it needs no lock. */
+    private boolean lockFiles(List<Long> fileIds) {
+        List<Long> committedIds = findFileIds(scope.committedSnapshot(), fileIds);
+        FileLocker locker = new FileLocker(context);
+        if (committedIds.size() <= MAX_LOCKED_FILE_COUNT) {
+            return committedIds.isEmpty() || locker.lockFiles(table.getId(), committedIds);
+        }
+        locker.lockTable(table.getId());
+        return findFileIds(context.getSession().getServices().metadata().getSnapshot(), committedIds)
+                        .size()
+                == committedIds.size();
+    }
+
+    private List<Long> findFileIds(MetadataSnapshot snapshot, List<Long> fileIds) {
+        return snapshot.findTable(table.getId())
+                .map(version -> Plans.mapList(version.findFilesById(fileIds), DataFile::fileId))
+                .orElse(List.of());
+    }
+
+    private WriteResult runWrite(PlanNode write, long expectedRowCount) {
+        WriteResult result = writer.runWrite(createPlan(write), context.getRunOptions(true, false))
+                .files();
+        if (result.getRowCount() != expectedRowCount) {
+            throw new IllegalStateException("%s wrote %d rows instead of %d"
+                    .formatted(statement.command(), result.getRowCount(), expectedRowCount));
+        }
+        return result;
+    }
+
+    private Plan createPlan(PlanNode root) {
+        return context.createPlan(scope, root, root.getOutputColumns());
+    }
+}

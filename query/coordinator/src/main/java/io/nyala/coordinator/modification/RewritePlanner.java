@@ -1,0 +1,147 @@
+package io.nyala.coordinator.modification;
+
+import io.nyala.analyzer.ChangedRows;
+import io.nyala.analyzer.TableScans;
+import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.execution.write.TableWrites;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Case;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.IsNull;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression.Not;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds the writes that apply ChangedRows to their table. */
+record RewritePlanner(Scope scope, TableWriteRunner writer, ChangedRows rows) {
+    /**
+     * All rows of the rewritten files.
+     *
+     * @param scan supplies the old values
+     * @param newValues the expression for each column of ChangedRows, which is valid where isChanged is true
+     */
+    private record MarkedRows(PlanNode root, TableScan scan, Expression isChanged, Map<Column, Expression> newValues) {}
+
+    /** Whether a deterministic condition on each row alone selects the changed rows, so that a rewrite needs no join. */
+    static boolean isRowByRow(ChangedRows rows) {
+        return rows.root() instanceof Project project
+                && (project.input() instanceof TableScan
+                        || (project.input() instanceof Filter filter
+                                && filter.input() instanceof TableScan
+                                && PlanProperties.isDeterministic(filter)));
+    }
+
+    /** Keeps any one change of each target row. */
+    static ChangedRows removeDuplicates(ChangedRows rows, ColumnAllocator allocator) {
+        Column number = allocator.allocateColumn("row_number", DataType.BIGINT);
+        return rows.withRoot(new Filter(
+                Plans.numberRows(rows.root(), List.of(rows.fileId(), rows.rowIndex()), List.of(), number),
+                new Comparison(ComparisonOperator.EQUAL, number, new Literal(1L, DataType.BIGINT))));
+    }
+
+    /** Writes the rows that remain of fileIds. Rows of different files stay apart, which keeps the bounds of files narrow. */
+    PlanNode createRewrite(List<Long> fileIds) {
+        MarkedRows marked = isRowByRow(rows) ? markByCondition(fileIds) : markByJoin(fileIds);
+        TableMetadata table = rows.table();
+        Map<Column, Expression> values = new LinkedHashMap<>();
+        List<Column> newRow = new ArrayList<>();
+        List<Expression> keyChanges = new ArrayList<>();
+        for (var column : table.getColumns()) {
+            Column oldValue = marked.scan.outputs().get(newRow.size());
+            Column assigned = rows.valuesByColumnId().get(column.id());
+            newRow.add(
+                    assigned == null
+                            ? oldValue
+                            : addValue(values, column.name(), selectValue(marked, assigned, oldValue)));
+            if (assigned != null && table.getPartitionKey().contains(column)) {
+                keyChanges.add(new Comparison(ComparisonOperator.DISTINCT, oldValue, newRow.getLast()));
+            }
+        }
+        PlanNode input = Plans.appendColumns(
+                new Filter(marked.root, new Not(selectValue(marked, rows.isDeleted(), Literal.FALSE))), values);
+        Column fileKey = marked.scan.outputs().get(newRow.size());
+        if (!keyChanges.isEmpty()) {
+            // The rows that move to a partition share its new files, wherever they come from.
+            Expression key = new Case(
+                    keyChanges,
+                    Collections.nCopies(keyChanges.size(), new Literal(null, DataType.BIGINT)),
+                    fileKey,
+                    DataType.BIGINT);
+            fileKey = scope.columnAllocator().allocateColumn(fileKey.name(), DataType.BIGINT);
+            input = Plans.appendColumns(input, Map.of(fileKey, key));
+        }
+        return TableWrites.addFileKey(writer.createWrite(scope, input, newRow), fileKey);
+    }
+
+    PlanNode createInsertion() {
+        Map<Column, Expression> values = new LinkedHashMap<>();
+        for (var column : rows.table().getColumns()) {
+            Column assigned = rows.valuesByColumnId().get(column.id());
+            addValue(values, column.name(), assigned == null ? new Literal(null, column.type()) : assigned);
+        }
+        PlanNode input = Plans.createProject(new Filter(rows.root(), new IsNull(rows.fileId())), values);
+        return writer.createWrite(scope, input, input.getOutputColumns());
+    }
+
+    private MarkedRows markByCondition(List<Long> fileIds) {
+        Project project = (Project) rows.root();
+        TableScan scan = PlanTraversal.findNodes(project, TableScan.class).getFirst();
+        Expression condition = project.input() instanceof Filter filter ? filter.condition() : Literal.TRUE;
+        Column isChanged = scope.columnAllocator().allocateColumn("is_changed", DataType.BOOLEAN);
+        return new MarkedRows(
+                Plans.appendColumns(selectFiles(scan, rows.fileId(), fileIds), Map.of(isChanged, condition)),
+                scan,
+                isChanged,
+                Plans.getAssignments(project));
+    }
+
+    private MarkedRows markByJoin(List<Long> fileIds) {
+        TableScan scan = TableScans.createScanWithRowIds(rows.table(), scope.columnAllocator());
+        Column fileId = scan.outputs().get(rows.table().getColumns().size());
+        PlanNode join = Plans.createJoin(
+                JoinKind.LEFT,
+                selectFiles(scan, fileId, fileIds),
+                selectFiles(rows.root(), rows.fileId(), fileIds),
+                List.of(
+                        new Comparison(ComparisonOperator.EQUAL, fileId, rows.fileId()),
+                        new Comparison(ComparisonOperator.EQUAL, scan.outputs().getLast(), rows.rowIndex())));
+        return new MarkedRows(join, scan, new Not(new IsNull(rows.rowIndex())), Map.of());
+    }
+
+    private static PlanNode selectFiles(PlanNode input, Column fileId, List<Long> fileIds) {
+        return new Filter(
+                input, new Expression.InList(fileId, Plans.mapList(fileIds, id -> new Literal(id, DataType.BIGINT))));
+    }
+
+    private static Expression selectValue(MarkedRows marked, Column newValue, Expression oldValue) {
+        return new Case(
+                List.of(marked.isChanged),
+                List.of(marked.newValues.getOrDefault(newValue, newValue)),
+                oldValue,
+                oldValue.type());
+    }
+
+    private Column addValue(Map<Column, Expression> values, String name, Expression value) {
+        Column column = scope.columnAllocator().allocateColumn(name, value.type());
+        values.put(column, value);
+        return column;
+    }
+}

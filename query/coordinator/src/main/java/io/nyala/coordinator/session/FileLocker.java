@@ -1,0 +1,132 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.setting.Setting;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.rpc.NodeIdentity;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Acquires FileLocks for a session's transaction, and waits for the transactions that hold them. */
+public final class FileLocker {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+
+    /** A waiter repeats its request at this interval, so that it fails like any write if the catalog is unreachable. */
+    private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(1);
+
+    private final StatementContext context;
+    private final Session session;
+    private final MetadataService metadata;
+    private long awaitedWriteId;
+
+    public FileLocker(StatementContext context) {
+        this.context = context;
+        session = context.getSession();
+        metadata = session.getServices().metadata();
+    }
+
+    /** Locks all present and future files of the table, unless it has been dropped. */
+    public void lockTable(int tableId) {
+        lockFiles(tableId, List.of());
+    }
+
+    /** Returns false if one of fileIds has left the table. Later snapshots of the session include the lock. */
+    public boolean lockFiles(int tableId, List<Long> fileIds) {
+        Change.LockFiles lock = new Change.LockFiles(
+                context.getTransaction().getLockWriteId(session.getCatalogCalls()::beginWrite), tableId, fileIds);
+        long startNanos = System.nanoTime();
+        long nextRequestNanos = startNanos + REQUEST_INTERVAL.toNanos();
+        long checkedVersion = -1;
+        OptionalLong holder = OptionalLong.empty();
+        while (true) {
+            MetadataSnapshot snapshot = metadata.getSnapshot();
+            boolean isNewVersion = snapshot.getVersion() > checkedVersion;
+            if (isNewVersion) {
+                if (snapshot.findTable(tableId)
+                        .filter(table -> table.findFilesById(fileIds).size() == fileIds.size())
+                        .isEmpty()) {
+                    return false;
+                }
+                checkedVersion = snapshot.getVersion();
+                holder = snapshot.getFileLocks().findHolder(lock);
+            }
+            if ((isNewVersion && holder.isEmpty()) || System.nanoTime() - nextRequestNanos > 0) {
+                if (tryLock(snapshot, lock)) {
+                    return true;
+                }
+                nextRequestNanos = System.nanoTime() + REQUEST_INTERVAL.toNanos();
+            }
+            holder.ifPresent(holderId -> checkHolder(snapshot, lock.writeId(), holderId));
+            checkTimeouts(startNanos);
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** Returns false after a conflict, whose cause is in snapshot or in a later version. */
+    private boolean tryLock(MetadataSnapshot snapshot, Change.LockFiles lock) {
+        try {
+            commitChange(lock);
+            return true;
+        } catch (NyalaException e) {
+            boolean isAborted = snapshot.getWriteHorizon().includesFile(FileIds.createFileId(lock.writeId(), 0));
+            if (isAborted
+                    || (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
+                            && e.getSqlState() != SqlState.UNDEFINED_TABLE)) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /** Aborts the holder if its coordinator is dead, and otherwise takes part in the detection of deadlocks. */
+    private void checkHolder(MetadataSnapshot snapshot, long writeId, long holderId) {
+        NodeIdentity coordinator = snapshot.getOpenWrites().get(holderId);
+        if (coordinator != null
+                && session.getServices().membership().getView().isDead(coordinator.name(), coordinator.incarnation())) {
+            metadata.abortWrite(holderId);
+        } else if (holderId != awaitedWriteId
+                && snapshot.getFileLocks().locks().stream().anyMatch(lock -> lock.writeId() == writeId)) {
+            commitChange(new Change.AwaitLock(writeId, holderId));
+            awaitedWriteId = holderId;
+        } else if (snapshot.getFileLocks().isDeadlockVictim(writeId)) {
+            throw new NyalaException(SqlState.DEADLOCK_DETECTED, "deadlock detected")
+                    .withHint("Transactions wait for each other's data files. This one might succeed if retried.");
+        }
+    }
+
+    private void checkTimeouts(long startNanos) {
+        session.getCancellation().checkNotCancelled();
+        NyalaException cancellation =
+                context.getTrackedQuery().getCancellationFuture().getNow(null);
+        long timeoutMillis = session.getSettings().getMillis(Setting.LOCK_TIMEOUT);
+        if (cancellation != null) {
+            throw cancellation;
+        } else if (timeoutMillis > 0 && System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
+            throw new NyalaException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+        }
+    }
+
+    private void commitChange(Change change) {
+        try {
+            session.getFence()
+                    .recordVersion(session.getCatalogCalls()
+                            .commitChanges(List.of(change), List.of(), false)
+                            .version());
+        } catch (NyalaException e) {
+            // No row has changed, whatever became of this commit.
+            throw e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+                    ? new NyalaException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "the catalog service did not confirm a lock; nothing was changed",
+                            e)
+                    : e;
+        }
+    }
+}
