@@ -65,6 +65,7 @@ final class AvailabilityChecker {
                 overlapping.stream().filter(AvailabilityChecker::isWorkerFault).toList();
         boolean isCoveredByRetry = read.maxAttemptCount() > 1
                 && workerFaults.size() == 1
+                && !stopsSeveralWorkers(workerFaults.getFirst())
                 && !workerFaults.getFirst().nodes().contains(read.call().coordinator());
         if ((workerFaults.isEmpty() || isCoveredByRetry) && !hasRemovedCoordinator(read.call())) {
             violations.add(Violation.createForCall(
@@ -98,6 +99,14 @@ final class AvailabilityChecker {
                     call,
                     "the faults %s do not explain the damaged file in: %s".formatted(overlapping, call.error())));
         }
+    }
+
+    private static boolean stopsSeveralWorkers(Fault fault) {
+        return fault.kind() == FaultKind.OUTAGE
+                && fault.nodes().stream()
+                                .filter(name -> name.startsWith("worker"))
+                                .count()
+                        > 1;
     }
 
     private static boolean isWorkerFault(Fault fault) {

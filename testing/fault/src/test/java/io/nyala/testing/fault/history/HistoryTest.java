@@ -127,6 +127,17 @@ class HistoryTest {
     }
 
     @Test
+    void retriesMustSurviveAnOutageOfOneOtherWorkerButNotOfTwo() {
+        Read read = createFailedRead(3, 10);
+        assertThat(findPromises(
+                        new Fault(FaultKind.OUTAGE, "cluster", List.of("worker-2", "health"), 1000, 3000), read))
+                .containsExactly("P6");
+        assertThat(findPromises(
+                        new Fault(FaultKind.OUTAGE, "cluster", List.of("worker-2", "worker-3"), 1000, 3000), read))
+                .isEmpty();
+    }
+
+    @Test
     void removedWorkerMayFailButNotReadStale() {
         Fault removal = new Fault(FaultKind.REMOVAL, "worker", List.of(COORDINATOR), 110, 150);
         assertThat(findPromises(removal, createFailedRead(3, 10))).isEmpty();
