@@ -1,6 +1,7 @@
 package io.nyala.benchmark;
 
 import io.nyala.benchmark.client.ClientPathsCommand;
+import io.nyala.benchmark.client.ModificationCommand;
 import io.nyala.benchmark.client.OverloadCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
             ClientPathsCommand.class,
             FreightCommand.class,
             MetadataCommand.class,
+            ModificationCommand.class,
             KernelCommand.class,
             ParquetCommand.class,
             OperatorCommand.class,

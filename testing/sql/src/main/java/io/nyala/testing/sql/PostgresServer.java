@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 
 /** A private PostgreSQL on loopback, with the C.UTF-8 locale, as the oracle of tests. It runs as nobody under root. */
 public final class PostgresServer implements AutoCloseable {
-    private static final Path INSTALLATIONS_DIRECTORY = Path.of("/usr/lib/postgresql");
+    private static final Path INSTALLATIONS_DIRECTORY =
+            Path.of(System.getProperty("nyala.oracle.installations", "/usr/lib/postgresql"));
     private static final String USER_NAME = "oracle";
     private static final String UNPRIVILEGED_ACCOUNT = "nobody";
     private static final int FIRST_PORT = 31_100;
