@@ -68,14 +68,3 @@ find_build() {
     date -r "${jars[0]}" +%s
   } | cksum | tr ' ' -).aot
 }
-
-# Waits for the JVM with process id $1 to start its C2 compiler, and lowers the priority of that thread.
-# The JVM has one priority option for both compilers, and code stays interpreted while C1 waits.
-lower_c2_priority() {
-  local name_file
-  until name_file=$(grep -ls '^C2 Compiler' /proc/"$1"/task/*/comm); do
-    ((SECONDS < 120)) && [[ -d /proc/$1 ]] || return 0
-    sleep 0.5
-  done
-  renice -n 10 -p "$(basename "$(dirname "${name_file%%$'\n'*}")")"
-}

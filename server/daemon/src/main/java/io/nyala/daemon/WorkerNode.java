@@ -7,6 +7,7 @@ import io.nyala.coordinator.security.Authenticator;
 import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.NodeStatus;
+import io.nyala.daemon.warmup.CompilerPriority;
 import io.nyala.daemon.warmup.WarmUp;
 import io.nyala.daemon.web.ClusterOverview;
 import io.nyala.daemon.web.WebBackend;
@@ -118,6 +119,9 @@ final class WorkerNode implements Node {
             return;
         }
         Settings settings = context.settings;
+        if (CompilerPriority.IS_ENABLED) {
+            context.addResource(CompilerPriority.startLowering(coordinator.getQueryRunner()::isWarm));
+        }
         if (settings.getValue(Setting.WARM_UP_ROUNDS) > 0) {
             context.addResource(WarmUp.startRounds(
                     settings.getValue(Setting.DATA_DIRECTORY).resolve("warm-up"),

@@ -110,6 +110,11 @@ public final class QueryRunner {
         return host.getReceivedStartCount();
     }
 
+    /** Whether this worker has run enough attempts of other coordinators for its common kernels to be compiled. */
+    public boolean isWarm() {
+        return host.getReceivedStartCount() >= COLD_START_COUNT;
+    }
+
     public int getOpenStreamCount() {
         return host.getOpenStreamCount();
     }
@@ -129,7 +134,7 @@ public final class QueryRunner {
     /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each heartbeat. */
     private int updateLoads() {
         MembershipView view = membership.getView();
-        if (host.getReceivedStartCount() >= COLD_START_COUNT) {
+        if (isWarm()) {
             congestion.recordView(view);
         }
         runtime.recordLoads(view);

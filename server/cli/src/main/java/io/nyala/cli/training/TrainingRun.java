@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class TrainingRun {
     private static final int WORKER_COUNT = 4;
     private static final int ROUND_COUNT = 5;
+    private static final int SMALL_QUERY_ROUND_COUNT = 150;
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     private TrainingRun() {}
@@ -95,6 +96,21 @@ public final class TrainingRun {
         return new Daemon(Settings.load(node.role(), directory.writeNodeConfig(spec, node), Map.of()));
     }
 
+    /** Makes the code that runs once per query or per file hot, so that the cache has its profiles too. */
+    private static void runSmallQueries(Statement statement) throws IOException, SQLException {
+        statement.execute("""
+                CREATE TABLE small_events PARTITIONED BY (day, region, kind) AS SELECT * FROM events WHERE id % 13 = 0;
+                DROP TABLE events;
+                ALTER TABLE small_events RENAME TO events""");
+        List<String> queries = WarmUp.readQueries();
+        for (int round = 0; round < SMALL_QUERY_ROUND_COUNT; round++) {
+            statement.execute(round % 2 == 0 ? "SET node_opening_micros = 0; SET query_cache = off" : "RESET ALL");
+            for (String sql : queries) {
+                statement.execute(sql);
+            }
+        }
+    }
+
     private static void runStatements(String url) throws IOException, SQLException {
         try (Connection connection = ConnectionOptions.openConnection(url, "training");
                 Statement statement = connection.createStatement()) {
@@ -107,6 +123,7 @@ public final class TrainingRun {
                     statement.execute(step.sql());
                 }
             }
+            runSmallQueries(statement);
             connection.getMetaData().getColumns(null, null, "shipments", null).close();
             connection.getMetaData().getTables(null, null, null, null).close();
         }

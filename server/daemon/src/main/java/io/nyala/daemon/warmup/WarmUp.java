@@ -61,6 +61,11 @@ public final class WarmUp implements AutoCloseable {
         }
     }
 
+    /** Returns the statements of readStatements that only read. */
+    public static List<String> readQueries() throws IOException {
+        return readStatements().stream().filter(QUERY_PATTERN.asPredicate()).toList();
+    }
+
     /**
      * Returns after the first round, which links the code, and at the latest when all rounds are done or timeout has
      * passed. The remaining rounds then run in the background until the worker has real work or the result is closed.
@@ -112,10 +117,8 @@ public final class WarmUp implements AutoCloseable {
         FileTrees.deleteTree(directory);
         startWorkers();
         List<String> statements = readStatements();
-        List<String> queries =
-                statements.stream().filter(QUERY_PATTERN.asPredicate()).toList();
         List<String> sequence = new ArrayList<>(statements);
-        Collections.nCopies(roundCount - 1, queries).forEach(sequence::addAll);
+        Collections.nCopies(roundCount - 1, readQueries()).forEach(sequence::addAll);
         int index = 0;
         while (index < sequence.size() && !isStopped.getAsBoolean()) {
             sessions.get(index % sessions.size()).executeStatement(sequence.get(index));
