@@ -130,6 +130,11 @@ public final class TestWorkers implements AutoCloseable {
         workersByName.put(name, new Worker(transport, peers, directory, suspects, pins, copier));
     }
 
+    /** Changes the record of a worker in the membership view. */
+    public void putInfo(WorkerInfo info) {
+        infosByName.put(info.name(), info);
+    }
+
     public void killWorker(String name) {
         WorkerInfo info = getInfo(name);
         infosByName.put(

@@ -24,9 +24,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches verified copies of files from other workers. Its methods block. */
@@ -35,6 +40,8 @@ public final class FileDownloader {
 
     /** A silent peer fails a request much sooner. This bounds one that answers pings while its disk hangs. */
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final long LATE_CHUNK_MILLIS = 100;
 
     /** A complete file in the temporary directory, not yet fsynced. */
     public record Download(Path path, BlockChecksums checksums) {}
@@ -54,12 +61,21 @@ public final class FileDownloader {
     public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle) {
         List<String> candidates = new ArrayList<>(sourceNames);
         Collections.shuffle(candidates);
-        MembershipView view = peers.membership().getView();
-        candidates.sort(Comparator.comparingInt(name -> rankSource(view.findWorker(name))));
+        sortSources(candidates);
+        Set<String> postponedNames = new HashSet<>();
         ReplicaFailureException failure = null;
-        for (String sourceName : candidates) {
+        while (!candidates.isEmpty()) {
+            String sourceName = candidates.removeFirst();
             try {
-                return downloadFrom(file, sourceName, throttle);
+                return downloadFrom(
+                        file,
+                        sourceName,
+                        throttle,
+                        () -> !postponedNames.contains(sourceName) && hasBetterSource(sourceName, candidates));
+            } catch (CancellationException _) {
+                postponedNames.add(sourceName);
+                candidates.add(sourceName);
+                sortSources(candidates);
             } catch (ReplicaFailureException e) {
                 failure = failure == null || failure.getSqlState() == SqlState.DATA_CORRUPTED ? e : failure;
             } catch (IOException e) {
@@ -71,6 +87,20 @@ public final class FileDownloader {
                 () -> new ReplicaFailureException(peers.getLocalName(), file.fileId(), "no other worker has it", null));
     }
 
+    private void sortSources(List<String> sourceNames) {
+        MembershipView view = peers.membership().getView();
+        sourceNames.sort(Comparator.comparingInt(name -> rankSource(view.findWorker(name))));
+    }
+
+    private boolean hasBetterSource(String lateName, List<String> otherNames) {
+        MembershipView view = peers.membership().getView();
+        WorkerInfo lateWorker = view.findWorker(lateName);
+        if (lateWorker != null) {
+            peers.membership().checkLatePeer(lateWorker);
+        }
+        return otherNames.stream().anyMatch(name -> rankSource(view.findWorker(name)) < rankSource(lateWorker));
+    }
+
     private static int rankSource(@Nullable WorkerInfo worker) {
         if (worker == null || worker.state() != WorkerState.ALIVE) {
             return 2;
@@ -79,12 +109,14 @@ public final class FileDownloader {
     }
 
     /** Local failures are IOExceptions, and those of the source are ReplicaFailureExceptions. */
-    private Download downloadFrom(FileIdentity file, String sourceName, Throttle throttle) throws IOException {
+    private Download downloadFrom(
+            FileIdentity file, String sourceName, Throttle throttle, BooleanSupplier shouldPostpone)
+            throws IOException {
         Path path = directory.createTemporaryPath();
         boolean isComplete = false;
         try {
             try (OutputStream output = Files.newOutputStream(path)) {
-                copyChunks(file, peers.getConnection(sourceName), output, throttle);
+                copyChunks(file, peers.getConnection(sourceName), output, throttle, shouldPostpone);
             }
             BlockChecksums checksums = ChecksumFiles.computeChecksums(path);
             if (!checksums.matchesFile(file)) {
@@ -103,17 +135,36 @@ public final class FileDownloader {
     }
 
     /** Keeps one request in flight while it writes the previous chunk. */
-    private static void copyChunks(FileIdentity file, Connection source, OutputStream output, Throttle throttle)
+    private static void copyChunks(
+            FileIdentity file,
+            Connection source,
+            OutputStream output,
+            Throttle throttle,
+            BooleanSupplier shouldPostpone)
             throws IOException {
         CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0);
         for (long position = 0; position < file.sizeBytes(); position += CHUNK_BYTES) {
-            byte[] chunk = Futures.awaitResult(nextChunk);
+            byte[] chunk = awaitChunk(nextChunk, shouldPostpone);
             throttle.acquireBytes(chunk.length);
             if (position + CHUNK_BYTES < file.sizeBytes()) {
                 nextChunk = requestChunk(source, file, position + CHUNK_BYTES);
             }
             output.write(chunk);
         }
+    }
+
+    /**
+     * Throws CancellationException if chunk is late and shouldPostpone. Queries share the download of a cached file, so a
+     * source that has fallen silent would otherwise hold up all of them, second attempts included.
+     */
+    private static byte[] awaitChunk(CompletableFuture<byte[]> chunk, BooleanSupplier shouldPostpone) {
+        while (!Futures.awaitResult(
+                chunk.thenApply(_ -> true).completeOnTimeout(false, LATE_CHUNK_MILLIS, TimeUnit.MILLISECONDS))) {
+            if (shouldPostpone.getAsBoolean()) {
+                throw new CancellationException();
+            }
+        }
+        return chunk.resultNow();
     }
 
     private static CompletableFuture<byte[]> requestChunk(Connection source, FileIdentity file, long position) {

@@ -1,13 +1,21 @@
 package io.nyala.storage.transfer;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.NewFile;
+import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.TransportConfig;
 import io.nyala.storage.ReplicaFailureException;
+import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import java.io.IOException;
@@ -15,6 +23,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDownloaderTest {
@@ -28,6 +37,46 @@ class FileDownloaderTest {
                 .isInstanceOf(ReplicaFailureException.class)
                 .hasFieldOrPropertyWithValue("sqlState", SqlState.CONNECTION_FAILURE)
                 .hasFieldOrPropertyWithValue("workerName", "w1");
+    }
+
+    /** The silent source answers pings, so only the timeout of its chunk would end the wait. */
+    @Test
+    @Timeout(20)
+    void aSourceThatIsFlaggedDuringTheDownloadIsLeftForAnother(@TempDir Path root) {
+        try (TestWorkers workers = new TestWorkers(root, "reader", "intact");
+                NettyTransport silent = NettyTransport.start(TransportConfig.forLoopback("silent"))) {
+            NewFile file = workers.storeFile(7, "intact");
+            RpcTransport intact = workers.getWorker("intact").transport();
+            workers.putInfo(createInfo(silent, false));
+            workers.putInfo(createInfo(intact, true));
+            silent.registerHandler(Peers.READ_MESSAGE, _ -> {
+                workers.putInfo(createInfo(silent, true));
+                workers.putInfo(createInfo(intact, false));
+            });
+
+            TestWorkers.Worker reader = workers.getWorker("reader");
+            FileDownloader.Download download = new FileDownloader(reader.peers(), reader.directory())
+                    .downloadFile(
+                            new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()),
+                            List.of("silent", "intact"),
+                            Throttle.UNLIMITED);
+
+            assertThat(download.path()).hasContent("content of write 7");
+            assertThat(silent.getReceivedBytes(Peers.READ_MESSAGE)).isPositive();
+        }
+    }
+
+    private static WorkerInfo createInfo(RpcTransport transport, boolean isSlow) {
+        NodeIdentity identity = transport.getLocalIdentity();
+        return new WorkerInfo(
+                identity.name(),
+                identity.incarnation(),
+                transport.getLocalAddress(),
+                "rack",
+                WorkerState.ALIVE,
+                0,
+                isSlow,
+                false);
     }
 
     /** Every method of the result returns a view without workers. */

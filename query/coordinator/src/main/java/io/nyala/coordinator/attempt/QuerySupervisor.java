@@ -48,7 +48,9 @@ public final class QuerySupervisor implements AutoCloseable {
     private final boolean allowsRepeatedWork;
     private final Exclusions exclusions = new Exclusions();
     private final List<Attempt> attempts = new ArrayList<>(2);
-    private final Set<String> lateWorkerNames = new HashSet<>();
+    /** A set that includes merely busy workers can leave a file without a replica, so each set gets one try. */
+    private final Set<List<String>> triedLateNames = new HashSet<>();
+
     private @Nullable PendingRetry pendingRetry;
     private @Nullable Attempt winner;
     private long profileDeadlineNanos;
@@ -229,10 +231,11 @@ public final class QuerySupervisor implements AutoCloseable {
                 .map(nodeIndex -> attempt.getWorker(nodeIndex).name())
                 .toList();
         MembershipService membership = runtime.getMembership();
-        if (LoadMeter.isClusterSaturated(membership.getView()) || !lateWorkerNames.addAll(names)) {
+        if (LoadMeter.isClusterSaturated(membership.getView()) || !triedLateNames.add(names)) {
             return;
         }
         names.forEach(exclusions::avoidWorker);
+        lateNodes.nodeIndexes().forEach(nodeIndex -> membership.checkLatePeer(attempt.getWorker(nodeIndex)));
         if (lateNodes.isConfirmed()) {
             // Load hints already steer work from a busy worker. Idling it would overload the holders of its other
             // replicas.

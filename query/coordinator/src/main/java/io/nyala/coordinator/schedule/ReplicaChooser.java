@@ -198,10 +198,8 @@ final class ReplicaChooser {
         if (worker.state() == WorkerState.SUSPECT) {
             return SUSPECT_PENALTY;
         }
-        if (input.exclusions().isAvoided(worker.name())) {
-            return AVOIDED_PENALTY;
-        }
-        return worker.slow() || worker.draining() ? SLOW_PENALTY : 1;
+        return (input.exclusions().isAvoided(worker.name()) ? AVOIDED_PENALTY : 1)
+                * (worker.slow() || worker.draining() ? SLOW_PENALTY : 1);
     }
 
     private void useWorker(Participant candidate) {

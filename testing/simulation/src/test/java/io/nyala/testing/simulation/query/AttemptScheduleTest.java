@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -174,6 +176,41 @@ class AttemptScheduleTest {
                 .extracting(WorkerInfo::name)
                 .containsExactlyInAnyOrderElementsOf(rack);
         assertThat(runs).allMatch(run -> run.isEnded && run.error == null);
+    }
+
+    /** A query in flight finds only some of the rack's workers late, and has one second attempt. */
+    @Test
+    void noQueryWaitsForTheDeathOfARackThatIsCutOffUnderLoad() {
+        int workerCount = 100;
+        Set<String> rack = IntStream.range(0, workerCount / 10)
+                .mapToObj(index -> "worker-" + (10 * index + 3))
+                .collect(Collectors.toSet());
+        List<Duration> elapsedTimes = new ArrayList<>();
+        for (int seed = 0; seed < 12; seed++) {
+            QueryCluster cluster = new QueryCluster(seed, workerCount);
+            RandomGenerator random = cluster.simulator.getRandom();
+            int intervalMillis = 5 << (seed % 6);
+            List<Run> runs = new ArrayList<>();
+            for (int index = 0; index < 80; index++) {
+                int[] replicaSetIds =
+                        random.ints(2L << random.nextInt(7), 0, workerCount).toArray();
+                runs.add(cluster.startQuery(
+                        "worker-" + 2 * random.nextInt(workerCount / 2),
+                        ModelQuery.create(Shape.values()[index % Shape.values().length], workerCount, 5, replicaSetIds),
+                        DEFAULT));
+                if (index == 10) {
+                    cluster.network.isolateMachines(rack);
+                }
+                cluster.simulator.runFor(Duration.ofMillis(intervalMillis));
+            }
+            for (Run run : runs) {
+                assertThat(run.awaitEnd(FAILURE_DEADLINE).error).isNull();
+                elapsedTimes.add(run.elapsed);
+            }
+        }
+        assertThat(elapsedTimes)
+                .filteredOn(elapsed -> elapsed.toMillis() > 1000)
+                .isEmpty();
     }
 
     @Test
