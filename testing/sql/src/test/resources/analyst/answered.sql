@@ -163,3 +163,4 @@ SELECT product_id, key, value FROM products p, jsonb_each_text(to_jsonb(p) - 'pr
 SELECT channel, jsonb_object_agg(status, n) FROM (SELECT channel, status, count(*) n FROM orders GROUP BY 1, 2) s GROUP BY 1;
 SELECT count(*) FROM events WHERE properties::jsonb @> '{"device":"ios"}' AND properties::jsonb ? 'value';
 SELECT jsonb_array_length(properties::jsonb->'items'), (properties::jsonb->'value')::numeric, jsonb_typeof(properties::jsonb->'device') FROM events;
+CREATE TEMP TABLE scratch AS SELECT 1 a;

@@ -2,7 +2,8 @@ package io.nyala.metadata;
 
 /**
  * An optional field of a table, view or role, or of the cluster. The class that uses the field encodes its bytes, which
- * must be equal for equal values. A tag is stored on disk, so it is never changed or reused.
+ * must be equal for equal values. A tag is stored on disk, so it is never changed or reused. Negative tags hold
+ * comments.
  */
 public enum Extension {
     VIEW_RESOLVED_QUERY(1),
@@ -12,6 +13,7 @@ public enum Extension {
 
     CLUSTER_IDENTITY(6),
     TABLE_BOUND_COLUMNS(7),
+    ROLE_DEFAULT_PRIVILEGES(20),
 
     /** Present while the table may have rows of imports that are missing from its ImportedFiles. */
     TABLE_UNRECORDED_IMPORTS(12);

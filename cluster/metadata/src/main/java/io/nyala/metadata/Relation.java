@@ -15,6 +15,10 @@ public sealed interface Relation permits TableMetadata, ViewMetadata {
         return getHeader().schemaId();
     }
 
+    default boolean isTemporary() {
+        return getSchemaId() == Schema.TEMPORARY.id();
+    }
+
     default String getName() {
         return getHeader().name();
     }

@@ -119,6 +119,6 @@ final class FromAnalyzer {
                         alias.name(),
                         null,
                         fields,
-                        isRelation ? items.getFirst().rowFields() : fields));
+                        isRelation ? items.getFirst().rowFields() : Namespace.removeHidden(fields)));
     }
 }

@@ -124,8 +124,10 @@ final class JoinAnalyzer {
     private static JoinClause bindUsing(Scope scope, JoinedTable join, Namespace left, Namespace right) {
         List<String> names = join.usingColumns();
         if (join.isNatural()) {
-            Set<String> rightNames = right.fields().stream().map(Field::name).collect(Collectors.toSet());
-            names = left.fields().stream()
+            Set<String> rightNames = Namespace.removeHidden(right.fields()).stream()
+                    .map(Field::name)
+                    .collect(Collectors.toSet());
+            names = Namespace.removeHidden(left.fields()).stream()
                     .map(Field::name)
                     .filter(rightNames::contains)
                     .distinct()

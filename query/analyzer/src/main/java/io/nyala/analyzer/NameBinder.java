@@ -92,12 +92,14 @@ final class NameBinder {
     private static List<Field> listStarFields(Scope scope, Star star) {
         if (!star.qualifier().isEmpty()) {
             return Errors.runAtPosition(
-                    star.position(), () -> resolveItem(scope, star.qualifier()).fields());
+                    star.position(),
+                    () -> Namespace.removeHidden(
+                            resolveItem(scope, star.qualifier()).fields()));
         }
         if (scope.namespace().items().isEmpty() && scope.namespace().fields().isEmpty()) {
             throw createError(SqlState.SYNTAX_ERROR, star.position(), "SELECT * with no tables specified is not valid");
         }
-        return scope.namespace().fields();
+        return Namespace.removeHidden(scope.namespace().fields());
     }
 
     static Expression bindWholeRow(Scope scope, List<String> qualifier) {

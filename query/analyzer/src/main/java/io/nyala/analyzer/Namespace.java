@@ -21,8 +21,19 @@ import org.jspecify.annotations.Nullable;
 record Namespace(List<NamedItem> items, List<Field> fields) {
     static final Namespace EMPTY = new Namespace(List.of(), List.of());
 
-    /** @param value a column, or an expression of columns for the merged column of a USING join */
-    record Field(String name, Expression value, @Nullable ColumnOrigin origin) {}
+    /**
+     * @param value a column, or an expression of columns for the merged column of a USING join
+     * @param isHidden whether only its name selects the field
+     */
+    record Field(String name, Expression value, @Nullable ColumnOrigin origin, boolean isHidden) {
+        Field(String name, Expression value, @Nullable ColumnOrigin origin) {
+            this(name, value, origin, false);
+        }
+    }
+
+    static List<Field> removeHidden(List<Field> fields) {
+        return fields.stream().filter(field -> !field.isHidden).toList();
+    }
 
     /**
      * @param schemaName null unless the item is a table or view without an alias

@@ -160,10 +160,14 @@ final class RelationResolver {
         }
         PlanNode scan = new VirtualScan(
                 table, columns, IntStream.range(0, columns.size()).boxed().toList(), Literal.TRUE);
-        return new FromItem(
-                scan,
-                Namespace.ofItem(
-                        name, schemaName, QueryPlan.ofColumns(scan, columns).getFields()));
+        List<Field> fields = QueryPlan.ofColumns(scan, columns).getFields().stream()
+                .map(field -> new Field(
+                        field.name(),
+                        field.value(),
+                        field.origin(),
+                        field.name().equals(VirtualTable.TABLE_OID_COLUMN)))
+                .toList();
+        return new FromItem(scan, Namespace.ofItem(name, schemaName, fields, Namespace.removeHidden(fields)));
     }
 
     /** @param bound null unless the name is in the text of a view */

@@ -9,6 +9,7 @@ import io.nyala.metadata.Column;
 import io.nyala.metadata.Extension;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Relation;
+import io.nyala.metadata.Schema;
 import io.nyala.metadata.ViewDefinition;
 import io.nyala.metadata.ViewDefinition.Dependency;
 import io.nyala.metadata.ViewMetadata;
@@ -92,7 +93,9 @@ public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object>
     @Nullable
     BoundRelation findRelation(String schemaName, String name) {
         for (BoundRelation relation : relations) {
-            if (relation.name.equals(name) && relation.schemaName.equals(schemaName)) {
+            if (relation.name.equals(name)
+                    && relation.schemaName.equals(
+                            Schema.isTemporaryName(schemaName) ? Schema.TEMPORARY.name() : schemaName)) {
                 return relation;
             }
         }

@@ -73,12 +73,14 @@ public final class ViewPrinter {
      *
      * @param context must return the same object for each lookup of one virtual table
      * @param isVisible whether the unqualified name of a relation resolves to it under the search path of context
+     * @param namesColumns whether the result columns must have the names of the view's columns
      */
-    public static String formatQuery(AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view) {
-        return new ViewPrinter(context, isVisible, view).formatQuery();
+    public static String formatQuery(
+            AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view, boolean namesColumns) {
+        return new ViewPrinter(context, isVisible, view).formatQuery(namesColumns);
     }
 
-    private String formatQuery() {
+    private String formatQuery(boolean namesColumns) {
         QueryPlan expected;
         try {
             expected = analyzeQuery(query, List.of(expansion));
@@ -86,6 +88,22 @@ public final class ViewPrinter {
             // A view that can no longer be analyzed must not fail a listing of all views.
             return text;
         }
+        String result = findEquivalentText(expected);
+        ViewMetadata view = expansion.getView();
+        List<String> names =
+                view.getColumns().stream().map(column -> column.name()).toList();
+        if (!namesColumns
+                || names.equals(expected.getFields().stream().map(Field::name).toList())) {
+            return result;
+        }
+        return "SELECT * FROM (%s) AS %s (%s)"
+                .formatted(
+                        result,
+                        quoteIdentifier(view.getName()),
+                        names.stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(", ")));
+    }
+
+    private String findEquivalentText(QueryPlan expected) {
         for (Style style : List.of(Style.RENAMED, Style.EXPANDED)) {
             String candidate = editText(style);
             if (hasPlan(candidate, expected)) {

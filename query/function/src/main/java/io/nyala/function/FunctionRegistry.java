@@ -107,6 +107,9 @@ public final class FunctionRegistry {
 
     /** Builds array[index]. */
     public static Expression buildSubscript(Expression array, Expression index) {
+        if (array.type().kind() == TypeKind.NAME) {
+            return resolveCall("$name_byte", List.of(array, coerceIndex(index)));
+        }
         return resolveCall("$subscript", List.of(checkArray(array), coerceIndex(index)));
     }
 

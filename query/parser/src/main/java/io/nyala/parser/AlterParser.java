@@ -15,6 +15,9 @@ final class AlterParser {
 
     static Statement parseAlter(TokenStream tokens) {
         tokens.expectTokens("alter");
+        if (tokens.acceptSequence("default", "privileges")) {
+            return RoleParser.parseDefaultPrivileges(tokens);
+        }
         tokens.rejectFeature("ALTER INDEX", "index");
         ObjectKind kind = DefinitionParser.parseObjectKind(tokens, "ALTER");
         if (kind == ObjectKind.ROLE) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** Parses CREATE, DROP and TRUNCATE. */
+/** Parses CREATE, DROP, TRUNCATE, COMMENT and LOCK. */
 final class DefinitionParser {
     private static final Set<String> UNSUPPORTED_OBJECTS = Set.of(
             "aggregate",
@@ -43,14 +43,17 @@ final class DefinitionParser {
     static Statement parseCreate(TokenStream tokens) {
         tokens.expectTokens("create");
         boolean isReplace = tokens.acceptSequence("or", "replace");
-        tokens.rejectFeature("a temporary or unlogged relation", "temp", "temporary", "local", "global", "unlogged");
+        boolean isTemporary = (tokens.acceptAny("local", "global") != null
+                        ? tokens.expectAny("temp", "temporary")
+                        : tokens.acceptAny("temp", "temporary"))
+                != null;
         if (tokens.acceptToken("view")) {
-            return parseCreateView(tokens, isReplace);
-        } else if (isReplace) {
-            throw createObjectError(tokens, "CREATE OR REPLACE");
+            return parseCreateView(tokens, isReplace, isTemporary);
+        } else if (isReplace || (isTemporary && !tokens.isAt("table"))) {
+            throw createObjectError(tokens, isReplace ? "CREATE OR REPLACE" : "CREATE TEMPORARY");
         }
         return switch (tokens.peekSyntax()) {
-            case "table" -> parseCreateTable(tokens);
+            case "table", "unlogged" -> new CreateTableParser(tokens, isTemporary).parseStatement();
             case "schema" -> parseCreateSchema(tokens);
             case "index", "unique" -> parseCreateIndex(tokens);
             case "role", "user", "group" -> RoleParser.parseCreateRole(tokens);
@@ -64,42 +67,6 @@ final class DefinitionParser {
         return UNSUPPORTED_OBJECTS.contains(keyword)
                 ? tokens.createUnsupportedError(command + " " + keyword.toUpperCase(Locale.ROOT))
                 : tokens.createSyntaxError();
-    }
-
-    private static Statement parseCreateTable(TokenStream tokens) {
-        tokens.expectTokens("table");
-        boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
-        QualifiedName name = tokens.readQualifiedName();
-        String afterFirstColumn = tokens.peekToken(2).getSyntax();
-        if (tokens.isAt("(") && !afterFirstColumn.equals(",") && !afterFirstColumn.equals(")")) {
-            List<ColumnDefinition> columns = tokens.parseParenthesizedList(DefinitionParser::parseColumn);
-            return new Statement.CreateTable(
-                    name, ifNotExists, columns, parsePartitionColumns(tokens), parseSortColumns(tokens));
-        }
-        List<String> columnNames = tokens.readOptionalColumnNames();
-        List<String> partitionColumns = parsePartitionColumns(tokens);
-        List<String> sortColumns = parseSortColumns(tokens);
-        if (columnNames.isEmpty() && tokens.acceptSequence("from", "files")) {
-            return new Statement.CreateTableFromFiles(
-                    name, ifNotExists, partitionColumns, sortColumns, AlterParser.parseImportSource(tokens, false));
-        }
-        tokens.expectTokens("as");
-        Query query = QueryParser.parseQuery(tokens);
-        boolean hasData = !tokens.acceptSequence("with", "no", "data");
-        tokens.acceptSequence("with", "data");
-        return new Statement.CreateTableAs(
-                name, ifNotExists, columnNames, partitionColumns, sortColumns, query, hasData);
-    }
-
-    private static List<String> parsePartitionColumns(TokenStream tokens) {
-        if (tokens.isAt("partition")) {
-            throw tokens.createUnsupportedError("declarative partitioning")
-                    .withHint("Use PARTITIONED BY (column, ...).");
-        }
-        tokens.rejectFeature("a storage or inheritance option", "inherits", "with", "using", "tablespace");
-        return tokens.acceptSequence("partitioned", "by")
-                ? tokens.parseParenthesizedList(TokenStream::readIdentifier)
-                : List.of();
     }
 
     /** Returns an empty list for SORT BY (), and if there is no SORT BY. */
@@ -116,7 +83,7 @@ final class DefinitionParser {
     }
 
     static ColumnDefinition parseColumn(TokenStream tokens) {
-        tokens.rejectFeature("LIKE in CREATE TABLE", "like");
+        tokens.rejectFeature("LIKE together with other columns", "like");
         rejectConstraint(tokens);
         int position = tokens.getPosition();
         String name = tokens.readIdentifier();
@@ -145,8 +112,8 @@ final class DefinitionParser {
                 "references");
     }
 
-    private static Statement parseCreateView(TokenStream tokens, boolean isReplace) {
-        QualifiedName name = tokens.readQualifiedName();
+    private static Statement parseCreateView(TokenStream tokens, boolean isReplace, boolean isTemporary) {
+        QualifiedName name = isTemporary ? tokens.readQualifiedName().toTemporary() : tokens.readQualifiedName();
         List<String> columnNames = tokens.readOptionalColumnNames();
         tokens.rejectFeature("a view option", "with");
         tokens.expectTokens("as");
@@ -234,5 +201,32 @@ final class DefinitionParser {
         }
         parseCascade(tokens);
         return new Statement.Truncate(tables);
+    }
+
+    static Statement parseComment(TokenStream tokens) {
+        tokens.expectTokens("comment", "on");
+        tokens.rejectFeature("a comment on an index or a constraint", "index", "constraint");
+        String keyword = tokens.acceptAny("table", "view", "column", "schema", "role", "database");
+        if (keyword == null) {
+            throw createObjectError(tokens, "COMMENT ON");
+        }
+        QualifiedName name = tokens.readQualifiedName();
+        tokens.expectTokens("is");
+        return new Statement.Comment(
+                Statement.CommentTarget.valueOf(keyword.toUpperCase(Locale.ROOT)),
+                name,
+                tokens.acceptToken("null") ? "" : tokens.readText(Token.Kind.STRING));
+    }
+
+    static Statement parseLock(TokenStream tokens) {
+        tokens.expectTokens("lock");
+        tokens.acceptToken("table");
+        tokens.acceptToken("only");
+        List<QualifiedName> tables = tokens.parseList(TokenStream::readQualifiedName);
+        if (!tokens.acceptSequence("in", "access", "share", "mode")) {
+            throw tokens.createUnsupportedError("a lock mode other than ACCESS SHARE");
+        }
+        tokens.acceptToken("nowait");
+        return new Statement.LockTables(tables);
     }
 }

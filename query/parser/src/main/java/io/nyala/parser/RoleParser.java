@@ -79,19 +79,53 @@ final class RoleParser {
 
     static Statement parseGrantOrRevoke(TokenStream tokens) {
         boolean isRevoke = tokens.readToken().text().equals("revoke");
-        if (tokens.peekToken(1).getSyntax().equals("option")) {
-            throw tokens.createUnsupportedError("a grant or admin option");
-        }
-        boolean isAll = tokens.acceptSequence("all", "privileges") || tokens.acceptToken("all");
-        List<String> names = isAll ? List.of() : tokens.parseList(TokenStream::readLabel);
-        tokens.rejectFeature("a column privilege", "(");
-        if (!isAll && !tokens.isAt("on")) {
+        List<String> names = parseGrantedNames(tokens);
+        if (!names.isEmpty() && !tokens.isAt("on")) {
             return new Statement.GrantRoles(isRevoke, names, parseGrantees(tokens, isRevoke));
         }
         tokens.expectTokens("on");
         GrantTarget target = parseTarget(tokens);
         ObjectKind kind = target == GrantTarget.TABLE ? ObjectKind.TABLE : ObjectKind.SCHEMA;
         List<QualifiedName> objects = tokens.parseList(_ -> DefinitionParser.parseObjectName(tokens, kind));
+        return finishGrant(tokens, isRevoke, names, target, objects);
+    }
+
+    /** Parses what follows ALTER DEFAULT PRIVILEGES. */
+    static Statement parseDefaultPrivileges(TokenStream tokens) {
+        List<String> ownerNames = List.of();
+        List<QualifiedName> schemas = List.of();
+        while (true) {
+            if (ownerNames.isEmpty() && tokens.acceptToken("for")) {
+                tokens.expectAny("role", "user");
+                ownerNames = tokens.parseList(TokenStream::readIdentifier);
+            } else if (schemas.isEmpty() && tokens.acceptSequence("in", "schema")) {
+                schemas = tokens.parseList(_ -> DefinitionParser.parseObjectName(tokens, ObjectKind.SCHEMA));
+            } else {
+                break;
+            }
+        }
+        boolean isRevoke = tokens.expectAny("grant", "revoke").equals("revoke");
+        List<String> names = parseGrantedNames(tokens);
+        tokens.expectTokens("on");
+        tokens.rejectFeature("a privilege on this kind of object", "sequences", "functions", "routines", "types");
+        GrantTarget target =
+                tokens.expectAny("tables", "schemas").equals("tables") ? GrantTarget.TABLE : GrantTarget.SCHEMA;
+        return new Statement.AlterDefaultPrivileges(ownerNames, finishGrant(tokens, isRevoke, names, target, schemas));
+    }
+
+    /** Returns the privileges or roles after GRANT or REVOKE, and an empty list for ALL. */
+    private static List<String> parseGrantedNames(TokenStream tokens) {
+        if (tokens.peekToken(1).getSyntax().equals("option")) {
+            throw tokens.createUnsupportedError("a grant or admin option");
+        }
+        boolean isAll = tokens.acceptSequence("all", "privileges") || tokens.acceptToken("all");
+        List<String> names = isAll ? List.of() : tokens.parseList(TokenStream::readLabel);
+        tokens.rejectFeature("a column privilege", "(");
+        return names;
+    }
+
+    private static Statement.GrantPrivileges finishGrant(
+            TokenStream tokens, boolean isRevoke, List<String> names, GrantTarget target, List<QualifiedName> objects) {
         List<String> privileges =
                 names.stream().map(name -> name.toUpperCase(Locale.ROOT)).toList();
         return new Statement.GrantPrivileges(isRevoke, privileges, target, objects, parseGrantees(tokens, isRevoke));

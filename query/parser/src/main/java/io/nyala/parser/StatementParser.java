@@ -57,7 +57,9 @@ final class StatementParser {
             case "analyze", "analyse", "vacuum" -> parseMaintenance(tokens);
             case "call" -> parseCall(tokens);
 
-            case "comment", "do", "listen", "notify", "lock", "refresh", "reindex", "cluster", "checkpoint" ->
+            case "comment" -> DefinitionParser.parseComment(tokens);
+            case "lock" -> DefinitionParser.parseLock(tokens);
+            case "do", "listen", "notify", "refresh", "reindex", "cluster", "checkpoint" ->
                 throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
             default -> throw tokens.createSyntaxError();
         };
@@ -118,6 +120,7 @@ final class StatementParser {
         tokens.expectTokens("explain");
         boolean isAnalyze = tokens.acceptAny("analyze", "analyse") != null;
         boolean isVerbose = tokens.acceptToken("verbose");
+        boolean isJson = false;
         String firstOption = tokens.peekToken(1).getSyntax();
         if (tokens.isAt("(") && EXPLAIN_OPTIONS.contains(firstOption)) {
             Map<String, String> options = CopyParser.parseOptionList(tokens);
@@ -126,7 +129,8 @@ final class StatementParser {
                     throw tokens.createError(SqlState.SYNTAX_ERROR, "unrecognized EXPLAIN option \"" + name + "\"");
                 }
             }
-            if (!options.getOrDefault("format", "text").equalsIgnoreCase("text")) {
+            isJson = "json".equalsIgnoreCase(options.get("format"));
+            if (!isJson && !options.getOrDefault("format", "text").equalsIgnoreCase("text")) {
                 throw tokens.createUnsupportedError("EXPLAIN format " + options.get("format"));
             }
             isAnalyze = isOptionEnabled(options, "analyze") || isOptionEnabled(options, "analyse");
@@ -141,7 +145,7 @@ final class StatementParser {
         if (firstToken.getSyntax().equals("create") && !(statement instanceof Statement.CreateTableAs)) {
             throw tokens.createSyntaxError(firstToken);
         }
-        return new Statement.Explain(statement, isAnalyze, isVerbose);
+        return new Statement.Explain(statement, isAnalyze, isVerbose, isJson);
     }
 
     private static boolean isOptionEnabled(Map<String, String> options, String name) {

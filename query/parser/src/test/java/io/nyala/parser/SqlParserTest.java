@@ -140,7 +140,7 @@ class SqlParserTest {
     @ValueSource(
             strings = {
                 "UPDATE t SET a[1] = 1", "CREATE TABLE t (a int PRIMARY KEY)", "CREATE TABLE t (a int DEFAULT 1)",
-                        "CREATE TEMP TABLE t (a int)",
+                        "LOCK TABLE t",
                 "CREATE MATERIALIZED VIEW v AS SELECT 1", "COPY t FROM 'data.csv'", "SELECT 1 FOR UPDATE",
                         "INSERT INTO t VALUES (1) RETURNING a",
                 "GRANT SELECT ON t TO a WITH GRANT OPTION"

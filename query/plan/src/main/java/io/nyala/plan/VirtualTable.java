@@ -8,6 +8,9 @@ import java.util.List;
 
 /** A relation whose rows the coordinator supplies: a system table, a pg_catalog relation, or the input of COPY. */
 public interface VirtualTable {
+    /** PostgreSQL's system column. If a table has it, an asterisk and a whole row omit it. */
+    String TABLE_OID_COLUMN = "tableoid";
+
     String getName();
 
     List<String> getColumnNames();

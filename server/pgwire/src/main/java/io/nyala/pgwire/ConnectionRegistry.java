@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The open connections of a server, by the key that a CancelRequest presents. Thread-safe. */
 final class ConnectionRegistry {
@@ -19,7 +18,7 @@ final class ConnectionRegistry {
     private static final int STARTUP_CONNECTION_COUNT = 1024;
 
     private final Map<BackendKey, PgConnection> connections = new ConcurrentHashMap<>();
-    private final AtomicInteger lastProcessId = new AtomicInteger();
+
     private final SecureRandom random = new SecureRandom();
     private final Map<Integer, Integer> sessionCountsByRoleId = new HashMap<>();
     private final int maxSessionCount;
@@ -29,8 +28,9 @@ final class ConnectionRegistry {
         this.maxSessionCount = maxSessionCount;
     }
 
+    /** The process id is random, so that it identifies a session among those of all workers. */
     BackendKey createKey() {
-        return new BackendKey(lastProcessId.incrementAndGet() & Integer.MAX_VALUE, random.nextInt());
+        return new BackendKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
     }
 
     void addConnection(BackendKey key, PgConnection connection) {

@@ -30,6 +30,19 @@ public record VisibleQueries(QueryHistory history, int roleId, String userName) 
                 && history.cancelClusterQuery(queryId, null);
     }
 
+    /** Blocks, and returns whether the session with processId had a visible, running statement. */
+    public boolean cancelBackend(int processId) {
+        boolean isCancelled = false;
+        for (QueryInfo info : listQueries()) {
+            if (processId != 0
+                    && info.getProcessId() == processId
+                    && info.getState().equals("running")) {
+                isCancelled |= history.cancelClusterQuery(info.getQueryId(), null);
+            }
+        }
+        return isCancelled;
+    }
+
     public Optional<QueryDetail> findLocalDetail(String queryId) {
         return history.findLocalDetail(queryId)
                 .filter(detail -> isVisible(detail.info()))

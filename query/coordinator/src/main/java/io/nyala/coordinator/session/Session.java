@@ -19,6 +19,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Role;
+import io.nyala.metadata.state.TemporaryRelations;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
@@ -41,6 +42,7 @@ public final class Session implements ClientSession {
     private final SessionFence fence;
     private final CatalogCalls catalogCalls;
     private final SessionMemory memory;
+    private final TemporarySchema temporarySchema;
     private final Cancellation cancellation = new Cancellation();
     private final StatementRegistry statements = new StatementRegistry();
     private final PortalRegistry portals = new PortalRegistry();
@@ -59,6 +61,7 @@ public final class Session implements ClientSession {
         this.commandFactory = commandFactory;
         this.channel = channel;
         roleId = role.id();
+        temporarySchema = new TemporarySchema(services.metadata());
         memory = new SessionMemory(services.memory());
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
         fence = new SessionFence(services.metadata(), settings);
@@ -208,6 +211,7 @@ public final class Session implements ClientSession {
     public void close() {
         rollbackTransaction();
         portals.closeAll();
+        temporarySchema.replaceRelations(TemporaryRelations.EMPTY);
         finishRequest();
         memory.close();
     }
@@ -229,6 +233,20 @@ public final class Session implements ClientSession {
                     .withHint("Deallocate prepared statements that are no longer needed.");
         }
         statements.addStatement(statementName, statement);
+    }
+
+    /** Precedes the creation of a temporary relation. Throws if the worker's sessions retain too much. */
+    public void prepareTemporarySchema() {
+        if (isOverMemoryQuota()) {
+            throw new NyalaException(
+                    SqlState.OUT_OF_MEMORY,
+                    "out of memory: the temporary relations and prepared statements of this worker's sessions exceed their quota");
+        }
+        getTransaction().createTemporarySchema();
+    }
+
+    public TemporarySchema getTemporarySchema() {
+        return temporarySchema;
     }
 
     public StatementRegistry getStatements() {
@@ -262,7 +280,7 @@ public final class Session implements ClientSession {
     /** Returns the current transaction, starting an implicit one if there is none. */
     public Transaction getTransaction() {
         if (transaction == null) {
-            transaction = new Transaction(services.metadata(), settings, portals, statementMicros);
+            transaction = new Transaction(services.metadata(), settings, portals, temporarySchema, statementMicros);
         }
         return transaction;
     }
@@ -389,7 +407,7 @@ public final class Session implements ClientSession {
     }
 
     private void updateRetainedBytes() {
-        long byteCount = statements.getRetainedBytes();
+        long byteCount = statements.getRetainedBytes() + temporarySchema.getRetainedBytes();
         if (transaction != null) {
             for (InsertBuffer buffer : transaction.getInsertBuffers().values()) {
                 byteCount += buffer.getByteCount();

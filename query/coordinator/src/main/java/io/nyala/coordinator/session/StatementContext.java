@@ -156,6 +156,7 @@ public final class StatementContext {
     }
 
     public Plan createPlan(Scope planScope, PlanNode root, List<Expression.Column> resultColumns) {
+        session.getTemporarySchema().checkReads(planScope.committedSnapshot(), root);
         getTransaction().recordReads(this, planScope.committedSnapshot(), root);
         return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, createPlanningContext(planScope)), root);
     }
@@ -319,7 +320,8 @@ public final class StatementContext {
             trackedQuery = session.getServices()
                     .history()
                     .startQuery(session.getSettings().getValue(Setting.SESSION_AUTHORIZATION), text);
-            trackedQuery.updateInfo(info -> info.setRoleId(session.getRoleId()));
+            trackedQuery.updateInfo(info -> info.setRoleId(session.getRoleId())
+                    .setProcessId(session.getChannel().getProcessId()));
         }
         return trackedQuery;
     }
@@ -371,7 +373,7 @@ public final class StatementContext {
         ColumnAllocator allocator = new ColumnAllocator(evaluationContext.monitor());
         Analyzer analyzer = new Analyzer(new AnalysisContext(
                 catalog.getSnapshot(),
-                catalog.getSearchPath(),
+                catalog.getEffectiveSearchPath(),
                 catalog.getRole().name(),
                 catalog,
                 evaluationContext,

@@ -70,6 +70,10 @@ public final class TableWriteRunner {
     public void appendFiles(WriteResult result) {
         if (!result.files().isEmpty()) {
             context.addChange(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
+            if (table.isTemporary()
+                    && result.getRowCount() > table.getStatistics().rowCount()) {
+                context.addChange(TemporarySchema.createStatistics(table, result.statistics()));
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.setting.SessionSettings;
@@ -10,8 +12,10 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.BulkCommits;
+import io.nyala.metadata.state.TemporaryRelations;
 import io.nyala.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +41,11 @@ public final class Transaction {
     private final MetadataService metadata;
     private final SessionSettings settings;
     private final PortalRegistry portals;
+    private final TemporarySchema temporarySchema;
     private final SessionSettings.State initialSettings;
     private final long startMicros;
     private final List<Change> changes = new ArrayList<>();
+    private final BitSet temporaryChangeIndexes = new BitSet();
     private final List<Long> writeIds = new ArrayList<>();
     private final Set<Change.RecordLabel> labels = new LinkedHashSet<>();
     private final List<Savepoint> savepoints = new ArrayList<>();
@@ -54,7 +62,13 @@ public final class Transaction {
 
     private @Nullable MetadataSnapshot changedSnapshot;
 
-    Transaction(MetadataService metadata, SessionSettings settings, PortalRegistry portals, long startMicros) {
+    Transaction(
+            MetadataService metadata,
+            SessionSettings settings,
+            PortalRegistry portals,
+            TemporarySchema temporarySchema,
+            long startMicros) {
+        this.temporarySchema = temporarySchema;
         this.portals = portals;
         this.metadata = metadata;
         this.settings = settings;
@@ -104,7 +118,7 @@ public final class Transaction {
     /** Applies the session's load label, if it has one, to a table that this transaction writes. */
     public void labelWrite(TableMetadata table) {
         String label = settings.getValue(Setting.LOAD_LABEL);
-        if (!label.isEmpty()) {
+        if (!label.isEmpty() && !table.isTemporary()) {
             labels.add(new Change.RecordLabel(table.getId(), label));
         }
     }
@@ -178,11 +192,11 @@ public final class Transaction {
 
     /** Returns committedSnapshot with this transaction's changes. Throws if they conflict with it. */
     MetadataSnapshot applyChanges(MetadataSnapshot committedSnapshot) {
-        if (changes.isEmpty()) {
+        if (changes.isEmpty() && !temporarySchema.isCreated()) {
             return committedSnapshot;
         }
         if (changedSnapshot == null || baseSnapshot != committedSnapshot) {
-            changedSnapshot = committedSnapshot.withUncommitted(prependVerifications(false));
+            changedSnapshot = temporarySchema.addTo(committedSnapshot).withUncommitted(prependVerifications(false));
             baseSnapshot = committedSnapshot;
         }
         return changedSnapshot;
@@ -196,7 +210,13 @@ public final class Transaction {
                 change -> removalChecks.addChecks(changes.size(), change, committedSnapshot, previousSnapshot));
         changedSnapshot = newSnapshot;
         baseSnapshot = committedSnapshot;
-        changes.addAll(newChanges);
+        for (Change change : newChanges) {
+            temporaryChangeIndexes.set(
+                    changes.size(),
+                    temporarySchema.isCreated()
+                            && TemporarySchema.isTemporaryChange(change, previousSnapshot, newSnapshot));
+            changes.add(change);
+        }
         metadata.announceChanges(newChanges);
     }
 
@@ -206,6 +226,43 @@ public final class Transaction {
 
     /** Returns nothing if there was nothing to commit. The caller must have flushed the row buffers. */
     Optional<CommitResult> commit(CatalogCalls catalogCalls) {
+        if (!temporarySchema.isCreated() || changes.isEmpty()) {
+            return commitToCatalog(catalogCalls);
+        }
+        MetadataSnapshot committedSnapshot = requireNonNull(baseSnapshot);
+        addChanges(committedSnapshot, temporarySchema.listCommitChanges(applyChanges(committedSnapshot)));
+        TemporaryRelations relations = temporarySchema.extractRelations(applyChanges(committedSnapshot));
+        List<Change> sharedChanges = IntStream.range(0, changes.size())
+                .filter(index -> !temporaryChangeIndexes.get(index))
+                .mapToObj(changes::get)
+                .toList();
+        changes.clear();
+        changes.addAll(sharedChanges);
+        Set<Long> temporaryWriteIds =
+                writeIds.stream().filter(relations.getWriteIds()::contains).collect(Collectors.toSet());
+        writeIds.removeAll(temporaryWriteIds);
+        boolean isApplied = false;
+        try {
+            Optional<CommitResult> result = commitToCatalog(catalogCalls);
+            isApplied = result.filter(CommitResult::duplicateLabel).isEmpty();
+            return result;
+        } finally {
+            if (isApplied) {
+                temporarySchema.replaceRelations(relations);
+            } else {
+                temporaryWriteIds.forEach(metadata::abortWrite);
+            }
+        }
+    }
+
+    void createTemporarySchema() {
+        if (!temporarySchema.isCreated()) {
+            temporarySchema.createSchema();
+            changedSnapshot = null;
+        }
+    }
+
+    private Optional<CommitResult> commitToCatalog(CatalogCalls catalogCalls) {
         boolean isSync = settings.isEnabled(Setting.SYNC_MODE);
         Optional<CommitResult> result = Optional.empty();
         if (changes.isEmpty()) {

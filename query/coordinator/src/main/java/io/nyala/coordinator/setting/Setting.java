@@ -63,6 +63,11 @@ public enum Setting {
     WORK_MEM("work_mem", "4MB", TEXT, "Has no effect. The worker's query-memory limits a query."),
     JIT("jit", "off", BOOLEAN, "Has no effect, because no code is generated."),
     ROW_SECURITY("row_security", "on", BOOLEAN, "Has no effect, because there are no row policies."),
+    SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "on", BOOLEAN, "Has no effect. pg_dump sets it."),
+    CHECK_FUNCTION_BODIES("check_function_bodies", "on", BOOLEAN, "Has no effect. A dump sets it."),
+    XMLOPTION("xmloption", "content", ofChoice("content", "document"), "Has no effect. A dump sets it."),
+    DEFAULT_TABLESPACE("default_tablespace", "", ofFixedValue("", ""), "Accepts its default only."),
+    TRANSACTION_TIMEOUT("transaction_timeout", "0", ofFixedValue("0", "0"), "Accepts its default only."),
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", BOOLEAN, "Has no effect, because every commit is durable."),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
             "idle_in_transaction_session_timeout", "0", ofFixedValue("0", "0"), "Accepts its default only."),

@@ -54,6 +54,10 @@ record AlterRelationCommand(Statement.Alter alter) implements Command {
             case AlterAction.SetSchema move -> {
                 Schema schema =
                         catalog.getCreationSchema(new QualifiedName(List.of(move.schemaName(), relation.getName()), 0));
+                if (relation.isTemporary() || schema.equals(Schema.TEMPORARY)) {
+                    throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "cannot move objects into or out of temporary schemas");
+                }
                 context.addChange(new Change.RenameRelation(id, schema.id(), relation.getName()));
             }
             case AlterAction.SetOwner owner ->

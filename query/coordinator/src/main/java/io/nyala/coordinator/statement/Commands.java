@@ -20,6 +20,10 @@ public final class Commands {
             case Statement.CreateTable create -> new CreateTableCommand(create);
             case Statement.CreateTableAs create -> new CreateTableAsCommand(create);
             case Statement.CreateTableFromFiles create -> new CreateTableFromFilesCommand(create);
+            case Statement.CreateTableLike create -> new CreateTableLikeCommand(create);
+            case Statement.OnCommit onCommit -> new OnCommitCommand(onCommit, createCommand(onCommit.creation()));
+            case Statement.Comment comment -> new CommentCommand(comment);
+            case Statement.LockTables lock -> new LockCommand(lock);
             case Statement.CreateView create -> new CreateViewCommand(create);
             case Statement.CreateSchema create -> new CreateSchemaCommand(create);
             case Statement.CreateIndex create -> new CreateIndexCommand(create);
@@ -35,6 +39,7 @@ public final class Commands {
             case Statement.AlterRole alter -> context -> RoleStatements.alterRole(alter, context);
             case Statement.GrantRoles grant -> context -> RoleStatements.grantRoles(grant, context);
             case Statement.GrantPrivileges grant -> new GrantCommand(grant);
+            case Statement.AlterDefaultPrivileges alter -> new DefaultPrivilegesCommand(alter);
             case Statement.SetVariable set -> context -> SettingStatements.setVariable(set, context);
             case Statement.ResetVariable reset -> context -> SettingStatements.resetVariable(reset, context);
             case Statement.ShowVariable show -> new ShowVariableCommand(show);
@@ -64,7 +69,7 @@ public final class Commands {
             case Statement.Deallocate deallocate ->
                 context -> SessionStatements.deallocateStatement(deallocate, context.getSession());
             case Statement.Unlisten _ -> _ -> CommandResult.ofTag("UNLISTEN");
-            case Statement.Discard discard -> context -> SessionStatements.discardState(discard, context.getSession());
+            case Statement.Discard discard -> context -> SessionStatements.discardState(discard, context);
         };
     }
 }

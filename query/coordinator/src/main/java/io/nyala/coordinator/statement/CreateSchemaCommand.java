@@ -2,6 +2,7 @@ package io.nyala.coordinator.statement;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.security.DefaultPrivilege;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
@@ -26,7 +27,14 @@ record CreateSchemaCommand(Statement.CreateSchema create) implements Command {
                     new NyalaException(SqlState.DUPLICATE_SCHEMA, "schema \"" + create.name() + "\" already exists"));
         } else {
             Role owner = create.owner() == null ? catalog.getRole() : catalog.getRole(create.owner());
-            context.addChange(new Change.CreateSchema(context.allocateObjectId(), create.name(), owner.id()));
+            int schemaId = context.allocateObjectId();
+            context.addChange(new Change.CreateSchema(schemaId, create.name(), owner.id()));
+            context.addChanges(DefaultPrivilege.createGrants(
+                    catalog.getSnapshot(),
+                    owner,
+                    schemaId,
+                    DefaultPrivilege.ALL_SCHEMAS,
+                    CatalogView.SCHEMA_PRIVILEGES));
         }
         return CommandResult.ofTag("CREATE SCHEMA");
     }

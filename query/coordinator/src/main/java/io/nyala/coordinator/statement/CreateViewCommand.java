@@ -5,11 +5,13 @@ import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Scope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.Comments;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.Extension;
@@ -17,6 +19,7 @@ import io.nyala.metadata.Extensions;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.ViewDefinition;
+import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 
 /** CREATE [OR REPLACE] VIEW. */
@@ -30,32 +33,50 @@ record CreateViewCommand(Statement.CreateView create) implements Command {
         }
         Scope scope = context.getScope();
         CatalogView catalog = scope.catalog();
-        Schema schema = catalog.getCreationSchema(create.name());
+
         Analyzer.AnalyzedView view = scope.analyzer().analyzeView(create.query());
         AnalyzedQuery query = view.query();
-        ViewDefinition definition = new ViewDefinition(
-                create.queryText(),
-                Definitions.deriveColumns(query, create.columnNames()),
-                catalog.getSearchPath(),
-                query.dependencies(),
-                Extensions.EMPTY.withValue(
-                        Extension.VIEW_RESOLVED_QUERY, view.bindings().toBytes()));
+        Schema schema = Definitions.prepareSchema(context, chooseName(context, query));
         Relation existing = scope.getSnapshot()
                 .findRelation(schema.id(), create.name().getName())
                 .orElse(null);
+        Extensions comments = existing == null ? Extensions.EMPTY : Comments.retainComments(existing.getExtensions());
+        ViewDefinition definition = new ViewDefinition(
+                create.queryText(),
+                Definitions.deriveColumns(query, create.columnNames()),
+                schema.equals(Schema.TEMPORARY) ? catalog.getEffectiveSearchPath() : catalog.getSearchPath(),
+                query.dependencies(),
+                comments.withValue(
+                        Extension.VIEW_RESOLVED_QUERY, view.bindings().toBytes()));
         if (existing != null && create.isReplace()) {
             checkReplacement(catalog, existing, definition);
             context.addChange(new Change.CreateView(
                     existing.getId(), schema.id(), existing.getName(), existing.getOwnerId(), definition));
         } else {
+            int viewId = context.allocateObjectId();
             context.addChange(new Change.CreateView(
-                    context.allocateObjectId(),
+                    viewId,
                     schema.id(),
                     create.name().getName(),
                     catalog.getRole().id(),
                     definition));
+            Definitions.grantDefaultPrivileges(context, viewId, schema.id());
         }
         return CommandResult.ofTag("CREATE VIEW");
+    }
+
+    /** A view of a temporary relation is temporary itself. */
+    private QualifiedName chooseName(StatementContext context, AnalyzedQuery query) {
+        CatalogView catalog = context.getScope().catalog();
+        if (catalog.isTemporaryTarget(create.name())
+                || query.dependencies().stream()
+                        .flatMap(dependency -> catalog.getSnapshot().findRelation(dependency.relationId()).stream())
+                        .noneMatch(Relation::isTemporary)) {
+            return create.name();
+        }
+        context.getSession()
+                .sendNotice(Notice.ofInformation("view \"" + create.name().getName() + "\" will be a temporary view"));
+        return create.name().toTemporary();
     }
 
     /** A replacement may only append columns, so that the views which use this one stay valid. */

@@ -5,11 +5,13 @@ import io.nyala.analyzer.Analyzer;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.security.DefaultPrivilege;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.Relation;
+import io.nyala.metadata.Schema;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
@@ -115,18 +117,30 @@ final class Definitions {
                         .id())
                 .toList();
         int tableId = context.allocateObjectId();
+        int schemaId = prepareSchema(context, name).id();
         context.addChange(new Change.CreateTable(
-                tableId,
-                catalog.getCreationSchema(name).id(),
-                name.getName(),
-                catalog.getRole().id(),
-                columns,
-                partitionColumnIds));
+                tableId, schemaId, name.getName(), catalog.getRole().id(), columns, partitionColumnIds));
+        grantDefaultPrivileges(context, tableId, schemaId);
         if (!sortColumnNames.isEmpty()) {
             setSortOrder(
                     context, context.getScope().getSnapshot().findTable(tableId).orElseThrow(), sortColumnNames);
         }
         return context.getScope().getSnapshot().findTable(tableId).orElseThrow();
+    }
+
+    /** Returns the schema for a new relation with name, and creates it if it is the session's temporary schema. */
+    static Schema prepareSchema(StatementContext context, QualifiedName name) {
+        Schema schema = context.getScope().catalog().getCreationSchema(name);
+        if (schema.equals(Schema.TEMPORARY)) {
+            context.getSession().prepareTemporarySchema();
+        }
+        return schema;
+    }
+
+    static void grantDefaultPrivileges(StatementContext context, int relationId, int schemaId) {
+        CatalogView catalog = context.getScope().catalog();
+        context.addChanges(DefaultPrivilege.createGrants(
+                catalog.getSnapshot(), catalog.getRole(), relationId, schemaId, CatalogView.RELATION_PRIVILEGES));
     }
 
     static void setSortOrder(StatementContext context, TableMetadata table, List<String> columnNames) {

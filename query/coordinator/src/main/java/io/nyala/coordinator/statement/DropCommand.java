@@ -2,10 +2,12 @@ package io.nyala.coordinator.statement;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.security.DefaultPrivilege;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.Comments;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Role;
@@ -69,6 +71,7 @@ record DropCommand(Statement.Drop drop) implements Command {
                         schema -> {
                             catalog.checkOwner(schema);
                             context.addChange(new Change.DropSchema(schema.id(), drop.isCascade()));
+                            removeComment(context, schema.id());
                         },
                         () -> skipAbsent(context, name, SqlState.INVALID_SCHEMA_NAME));
     }
@@ -82,8 +85,19 @@ record DropCommand(Statement.Drop drop) implements Command {
         } else if (role.id() == catalog.getRole().id()
                 || role.id() == catalog.getSessionRole().id()) {
             throw new NyalaException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+        } else if (DefaultPrivilege.isRoleReferenced(catalog.getSnapshot(), role.id())) {
+            throw new NyalaException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "role \"" + role.name() + "\" cannot be dropped because default privileges depend on it");
         } else {
             context.addChange(new Change.DropRole(role.id()));
+            removeComment(context, role.id());
+        }
+    }
+
+    private static void removeComment(StatementContext context, int objectId) {
+        if (Comments.hasClusterComment(context.getScope().getSnapshot(), objectId)) {
+            context.addChange(Comments.createClusterChange(objectId, ""));
         }
     }
 

@@ -14,19 +14,22 @@ import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** EXPLAIN, and EXPLAIN ANALYZE, which runs the statement with all its effects. */
 final class ExplainCommand implements Command {
-    private static final List<ResultColumn> COLUMNS = List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
-
+    private final List<ResultColumn> columns;
+    private final boolean isJson;
     private final boolean isAnalyze;
     private final Explainable explained;
 
     ExplainCommand(Statement.Explain explain) {
         isAnalyze = explain.isAnalyze();
+        isJson = explain.isJson();
+        columns = List.of(new ResultColumn("QUERY PLAN", isJson ? DataType.of(TypeKind.JSON) : DataType.TEXT));
         explained = toExplainable(Commands.createCommand(explain.statement()));
     }
 
@@ -41,7 +44,7 @@ final class ExplainCommand implements Command {
 
     @Override
     public Optional<List<ResultColumn>> describeColumns(StatementContext context) {
-        return Optional.of(COLUMNS);
+        return Optional.of(columns);
     }
 
     @Override
@@ -59,6 +62,14 @@ final class ExplainCommand implements Command {
             lines.addAll(
                     QueryPlanner.explainWithoutData(plan.analyzedRoot(), context.createPlanningContext(plan.scope())));
             lines.add("Fragments, estimates and measurements are not shown: they depend on rows that a view excludes");
+            if (isJson) {
+                return createResult(List.of(JsonPlan.formatRestrictedPlan(lines)));
+            }
+        } else if (isJson) {
+            lines.add(JsonPlan.formatPlan(
+                    plan.query(),
+                    annotations,
+                    isAnalyze ? context.getTrackedQuery().getInfo() : null));
         } else {
             lines.addAll(PlanPrinter.formatPlan(plan.query().plan(), annotations));
             for (KeyQuery keyQuery : plan.query().keyQueries()) {
@@ -70,8 +81,12 @@ final class ExplainCommand implements Command {
                 lines.addAll(formatPhases(context.getTrackedQuery().getInfo()));
             }
         }
+        return createResult(lines);
+    }
+
+    private CommandResult createResult(List<String> lines) {
         return CommandResult.ofRows(
-                "EXPLAIN", COLUMNS, lines.stream().map(List::of).toList());
+                "EXPLAIN", columns, lines.stream().map(List::of).toList());
     }
 
     private static List<String> formatPhases(QueryInfo info) {

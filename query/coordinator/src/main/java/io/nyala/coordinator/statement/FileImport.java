@@ -70,6 +70,9 @@ final class FileImport {
     }
 
     void importFiles(TableMetadata table) {
+        if (table.isTemporary() && action.isMove()) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "cannot MOVE files into a temporary table");
+        }
         checkImportsAreRecorded(table);
         ImportOptions options = createOptions(
                 action.isNewOnly() ? context.getScope().getSnapshot().getImportedFiles(table.getId()) : null);

@@ -26,11 +26,7 @@ record GrantCommand(Statement.GrantPrivileges grant) implements Command {
         context.checkWritable(tag);
         CatalogView catalog = context.getScope().catalog();
         Set<Privilege> privileges = resolvePrivileges();
-        List<Integer> granteeIds = grant.grantees().stream()
-                .map(name -> name.equals("public")
-                        ? Role.PUBLIC_ID
-                        : catalog.getRole(name).id())
-                .toList();
+        List<Integer> granteeIds = resolveGrantees(catalog);
         List<Change> changes = new ArrayList<>();
         for (QualifiedName name : grant.objects()) {
             for (int objectId : getOwnedObjectIds(catalog, name)) {
@@ -42,7 +38,16 @@ record GrantCommand(Statement.GrantPrivileges grant) implements Command {
         return CommandResult.ofTag(tag);
     }
 
-    private Set<Privilege> resolvePrivileges() {
+    List<Integer> resolveGrantees(CatalogView catalog) {
+        return grant.grantees().stream()
+                .distinct()
+                .map(name -> name.equals("public")
+                        ? Role.PUBLIC_ID
+                        : catalog.getRole(name).id())
+                .toList();
+    }
+
+    Set<Privilege> resolvePrivileges() {
         boolean isSchema = grant.target() == Statement.GrantTarget.SCHEMA;
         Set<Privilege> allowed = isSchema ? CatalogView.SCHEMA_PRIVILEGES : CatalogView.RELATION_PRIVILEGES;
         if (grant.privileges().isEmpty()) {

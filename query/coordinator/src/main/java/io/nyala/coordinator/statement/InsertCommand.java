@@ -51,6 +51,7 @@ final class InsertCommand implements Explainable {
         if (!insert.isOverwrite() && isListOfValues()) {
             Analyzed analyzed = context.planWithoutFlush(this::analyzeInsert);
             if (analyzed.source().root() instanceof PlanNode.Values values) {
+                TemporaryCompaction.compactIfNeeded(context, analyzed.table());
                 return createResult(context, bufferRows(context, analyzed.table(), values));
             }
         }
@@ -109,6 +110,7 @@ final class InsertCommand implements Explainable {
             context.addChange(new Change.OverwritePartitions(
                     table.getId(), outcome.files().files(), outcome.files().statistics()));
         } else {
+            TemporaryCompaction.compactIfNeeded(context, table);
             writer.appendFiles(outcome.files());
         }
         return outcome;

@@ -6,6 +6,10 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.PreparedStatement;
 import io.nyala.coordinator.session.Session;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.Schema;
 import io.nyala.parser.ast.Statement;
 
 /** CLOSE, PREPARE, DEALLOCATE and DISCARD, which only add or remove objects of the session. */
@@ -42,7 +46,8 @@ final class SessionStatements {
         return CommandResult.ofTag("DEALLOCATE");
     }
 
-    static CommandResult discardState(Statement.Discard discard, Session session) {
+    static CommandResult discardState(Statement.Discard discard, StatementContext context) {
+        Session session = context.getSession();
         if (discard.target().equals("ALL")) {
             if (session.getTransaction().isBlock()) {
                 throw new NyalaException(
@@ -51,6 +56,17 @@ final class SessionStatements {
             session.getPortals().closeAll();
             session.getStatements().removeNamedStatements();
             session.getSettings().resetAll();
+        }
+        if (session.getTemporarySchema().isCreated()
+                && (discard.target().equals("ALL") || discard.target().startsWith("TEMP"))) {
+            for (Relation relation : context.getScope().catalog().getRelations(Schema.TEMPORARY)) {
+                if (context.getScope()
+                        .getSnapshot()
+                        .findRelation(relation.getId())
+                        .isPresent()) {
+                    context.addChange(new Change.DropRelation(relation.getId(), true));
+                }
+            }
         }
         return CommandResult.ofTag("DISCARD " + discard.target());
     }

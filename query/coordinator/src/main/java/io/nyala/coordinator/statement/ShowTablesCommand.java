@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** SHOW TABLES: the tables and views of the search path or of one schema, on which the role has a privilege. */
 record ShowTablesCommand(Statement.ShowTables show) implements Command {
@@ -37,8 +38,13 @@ record ShowTablesCommand(Statement.ShowTables show) implements Command {
         Scope scope = context.getScope();
         CatalogView catalog = scope.catalog();
         List<Schema> schemas = show.schemaName() == null
-                ? catalog.getSearchedSchemas()
-                : List.of(catalog.getSchema(show.schemaName()));
+                ? Stream.concat(Stream.of(Schema.TEMPORARY), catalog.getSearchedSchemas().stream())
+                        .distinct()
+                        .toList()
+                : List.of(
+                        Schema.isTemporaryName(show.schemaName())
+                                ? Schema.TEMPORARY
+                                : catalog.getSchema(show.schemaName()));
         List<List<String>> rows = new ArrayList<>();
         for (Schema schema : schemas) {
             catalog.getRelations(schema).stream()

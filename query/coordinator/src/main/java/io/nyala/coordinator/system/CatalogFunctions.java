@@ -49,6 +49,7 @@ record CatalogFunctions(CatalogView catalog) {
             case "session_user" -> catalog.getSessionRole().name();
             case "metadata_version" -> catalog.getSnapshot().getVersion();
             case "pg_backend_pid" -> Long.valueOf(catalog.getEnvironment().processId());
+            case "pg_my_temp_schema" -> Long.valueOf(catalog.hasTemporarySchema() ? Schema.TEMPORARY.id() : 0);
             case "pg_get_keywords" ->
                 Keywords.listRestrictedWords().stream()
                         .map(word -> Keywords.isReserved(word)
@@ -75,19 +76,27 @@ record CatalogFunctions(CatalogView catalog) {
                                         type, arguments.getLast() instanceof Long modifier ? modifier.intValue() : -1)
                                 .toString())
                         .orElse(oid == 0 ? "-" : "???");
+            case "obj_description", "shobj_description" ->
+                Comments.findObjectComment(
+                        catalog.getSnapshot(),
+                        (int) oid,
+                        arguments.getLast() instanceof String catalogName ? catalogName : null);
+            case "col_description" ->
+                Comments.findRelationComment(catalog.getSnapshot(), (int) oid, ((Long) arguments.getLast()).intValue());
             case "pg_get_userbyid" -> catalog.getRoleName((int) oid);
             case "pg_table_is_visible" ->
                 catalog.findAnyRelation(oid).map(catalog::isVisible).orElse(null);
             case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
             case "pg_get_viewdef" ->
                 catalog.findAnyRelation(oid)
-                        .map(relation -> relation.formatViewQuery(catalog))
+                        .map(relation -> relation.formatViewStatement(catalog))
                         .orElse(null);
             case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
                 catalog.findAnyRelation(oid)
                         .map(relation -> relation.getStatistics().sizeBytes())
                         .orElse(null);
             case "pg_database_size" -> getDatabaseSize();
+            case "pg_cancel_backend" -> catalog.getVisibleQueries().cancelBackend((int) oid);
             case "has_load_label" -> catalog.getSnapshot().hasLabel((int) oid, (String) arguments.getLast());
             default -> throw createUnknownFunctionError(name);
         };
@@ -115,7 +124,7 @@ record CatalogFunctions(CatalogView catalog) {
                 names.findSchema(ObjectNames.parseName(text).toString())
                         .map(schema -> Long.valueOf(schema.id()))
                         .orElse(null);
-            case "pg_get_viewdef" -> names.getRelation(text).formatViewQuery(catalog);
+            case "pg_get_viewdef" -> names.getRelation(text).formatViewStatement(catalog);
             case "pg_database_size" -> getDatabaseSize();
             case "current_setting" ->
                 Objects.equals(arguments.getLast(), true)
@@ -123,6 +132,7 @@ record CatalogFunctions(CatalogView catalog) {
                         ? null
                         : settings.getValue(text);
             case "set_config" -> setValue(text, (String) arguments.get(1), Objects.equals(arguments.getLast(), true));
+            case "acldefault" -> new AccessLists(catalog).formatDefault(text, ((Long) arguments.getLast()).intValue());
             case "cancel_query" -> catalog.getVisibleQueries().cancelQuery(text);
             default -> throw createUnknownFunctionError(name);
         };
@@ -146,8 +156,10 @@ record CatalogFunctions(CatalogView catalog) {
                 catalog.getSearchedSchemas().stream().map(Schema::name).toList();
         return (includesImplicit ? catalog.getEffectiveSearchPath() : catalog.getSearchPath())
                 .stream()
+                        .map(name -> Schema.isTemporaryName(name) ? Schema.TEMPORARY.name() : name)
                         .distinct()
                         .filter(name -> storedNames.contains(name)
+                                || (name.equals(Schema.TEMPORARY.name()) && catalog.hasTemporarySchema())
                                 || SystemSchema.findByName(name).isPresent())
                         .toList();
     }

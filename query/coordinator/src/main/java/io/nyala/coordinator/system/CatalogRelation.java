@@ -50,6 +50,10 @@ public record CatalogRelation(
         return stored instanceof TableMetadata table ? table.getPartitionKey() : List.of();
     }
 
+    boolean isTemporary() {
+        return stored != null && stored.isTemporary();
+    }
+
     boolean isTable() {
         return stored instanceof TableMetadata;
     }
@@ -60,13 +64,24 @@ public record CatalogRelation(
 
     /** Returns the query of a view as the session of catalog would write it, and null for a table. */
     public @Nullable String formatViewQuery(CatalogView catalog) {
+        return formatView(catalog, false);
+    }
+
+    /** Like formatViewQuery, with the view's column names and the final semicolon that pg_dump expects. */
+    @Nullable
+    String formatViewStatement(CatalogView catalog) {
+        String query = formatView(catalog, true);
+        return query == null ? null : query + ";";
+    }
+
+    private @Nullable String formatView(CatalogView catalog, boolean namesColumns) {
         if (!(stored instanceof ViewMetadata view)) {
             return null;
         }
         Map<List<String>, Optional<VirtualTable>> virtualTables = new HashMap<>();
         AnalysisContext context = new AnalysisContext(
                 catalog.getSnapshot(),
-                catalog.getSearchPath(),
+                catalog.getEffectiveSearchPath(),
                 catalog.getRole().name(),
                 (schemaName, tableName) -> virtualTables
                         .computeIfAbsent(
@@ -81,7 +96,7 @@ public record CatalogRelation(
                 Parameters.NONE,
                 new ColumnAllocator());
         return ViewPrinter.formatQuery(
-                context, relation -> catalog.isVisible(of(catalog.getSnapshot(), relation)), view);
+                context, relation -> catalog.isVisible(of(catalog.getSnapshot(), relation)), view, namesColumns);
     }
 
     Stream<Attribute> streamAttributes() {

@@ -19,6 +19,7 @@ import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.VirtualTable;
 import io.nyala.storage.FileStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** A metadata snapshot as one session sees it: name resolution, privileges, system tables and catalog functions. */
 public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     public static final String DATABASE_NAME = "nyala";
+    public static final int DATABASE_OID = 5;
     public static final Set<Privilege> SCHEMA_PRIVILEGES =
             Collections.unmodifiableSet(EnumSet.of(Privilege.USAGE, Privilege.CREATE));
     public static final Set<Privilege> RELATION_PRIVILEGES =
@@ -125,7 +127,7 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     /** Throws for a system schema, which no statement may change. */
     public Optional<Schema> findSchema(String name) {
-        if (SystemSchema.findByName(name).isPresent()) {
+        if (SystemSchema.findByName(name).isPresent() || Schema.isTemporaryName(name)) {
             throw new NyalaException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system schema");
         }
@@ -138,9 +140,26 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
                         new NyalaException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"));
     }
 
+    /** Whether a new relation with name would be temporary, by its qualifier or else by the search path. */
+    public boolean isTemporaryTarget(QualifiedName name) {
+        return Schema.isTemporaryName(
+                name.getQualifier() != null
+                        ? name.getQualifier()
+                        : searchPath.stream()
+                                .filter(schemaName -> Schema.isTemporaryName(schemaName)
+                                        || snapshot.findSchema(schemaName)
+                                                .filter(this::canUseSchema)
+                                                .isPresent())
+                                .findFirst()
+                                .orElse(null));
+    }
+
     /** Returns the schema of a new relation, and checks that the role may create it there. */
     public Schema getCreationSchema(QualifiedName name) {
         checkDatabase(name);
+        if (isTemporaryTarget(name)) {
+            return Schema.TEMPORARY;
+        }
         String qualifier = name.getQualifier();
         Schema schema = qualifier != null
                 ? getSchema(qualifier)
@@ -263,12 +282,21 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
                 sessionRole.name());
     }
 
-    /** Returns the search path with pg_catalog in front, unless it is listed. */
-    List<String> getEffectiveSearchPath() {
+    /** Returns the search path with the temporary schema and pg_catalog in front, unless they are listed. */
+    public List<String> getEffectiveSearchPath() {
         String catalogName = SystemSchema.PG_CATALOG.toSchema().name();
-        return searchPath.contains(catalogName)
-                ? searchPath
-                : Stream.concat(Stream.of(catalogName), searchPath.stream()).toList();
+        List<String> path = new ArrayList<>(searchPath);
+        if (!path.contains(catalogName)) {
+            path.addFirst(catalogName);
+        }
+        if (hasTemporarySchema() && path.stream().noneMatch(Schema::isTemporaryName)) {
+            path.addFirst(Schema.TEMPORARY.name());
+        }
+        return path;
+    }
+
+    boolean hasTemporarySchema() {
+        return snapshot.findSchema(Schema.TEMPORARY.id()).isPresent();
     }
 
     Stream<Schema> streamSchemas() {

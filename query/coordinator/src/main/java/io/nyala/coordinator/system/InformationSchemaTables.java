@@ -77,7 +77,10 @@ final class InformationSchemaTables {
         return addTableName(
                         SystemTable.ofRelations("tables", 1, InformationSchemaTables::streamRelations),
                         relation -> relation)
-                .addColumns("table_type varchar", relation -> relation.isTable() ? "BASE TABLE" : "VIEW")
+                .addColumns(
+                        "table_type varchar",
+                        relation ->
+                                relation.isTemporary() ? "LOCAL TEMPORARY" : relation.isTable() ? "BASE TABLE" : "VIEW")
                 .addNulls(
                         "self_referencing_column_name name, reference_generation varchar, user_defined_type_catalog user_defined_type_schema user_defined_type_name name")
                 .addColumns("is_insertable_into varchar", relation -> formatFlag(relation.isTable()))

@@ -10,7 +10,7 @@ final class PgEmptyTables {
     private PgEmptyTables() {}
 
     static List<SystemTable<?>> defineTables() {
-        return Stream.of(defineTableParts(), defineOtherObjects())
+        return Stream.of(defineTableParts(), defineOtherObjects(), defineDumpedObjects())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -18,7 +18,6 @@ final class PgEmptyTables {
     private static List<SystemTable<?>> defineTableParts() {
         return List.of(
                 ofEmpty("pg_attrdef", "oid adrelid oid, adnum int2, adbin text"),
-                ofEmpty("pg_description", "objoid classoid oid, objsubid int4, description text"),
                 ofEmpty(
                         "pg_constraint",
                         "oid connamespace conrelid contypid conindid conparentid confrelid oid, conname name, "
@@ -33,7 +32,7 @@ final class PgEmptyTables {
                 ofEmpty("pg_inherits", "inhrelid inhparent oid, inhseqno int4, inhdetachpending bool"),
                 ofEmpty(
                         "pg_partitioned_table",
-                        "partrelid partdefid oid, partstrat char, partnatts int2, partattrs int2[], partexprs text"),
+                        "partrelid partdefid oid, partstrat char, partnatts int2, partattrs int2[], partclass oid[], partexprs text"),
                 ofEmpty(
                         "pg_policy",
                         "oid polrelid oid, polname name, polcmd char, polpermissive bool, polroles oid[], polqual polwithcheck text"),
@@ -46,26 +45,26 @@ final class PgEmptyTables {
                 ofEmpty(
                         "pg_stats",
                         "schemaname tablename attname name, inherited bool, null_frac n_distinct correlation float4, avg_width int4"),
-                ofEmpty(
-                        "pg_rewrite",
-                        "oid ev_class oid, rulename name, ev_type ev_enabled char, is_instead bool, ev_qual ev_action text"),
                 ofEmpty("pg_rules", "schemaname tablename rulename name, definition text"),
                 ofEmpty(
                         "pg_trigger",
                         "oid tgrelid tgparentid tgfoid tgconstrrelid tgconstrindid tgconstraint oid, tgname name, "
-                                + "tgtype tgnargs int2, tgenabled char, tgisinternal tgdeferrable tginitdeferred bool, tgattr int2[], tgqual text"),
-                ofEmpty("pg_depend", "classid objid refclassid refobjid oid, objsubid refobjsubid int4, deptype char"));
+                                + "tgtype tgnargs int2, tgenabled char, tgisinternal tgdeferrable tginitdeferred bool, tgattr int2[], tgqual text"));
     }
 
     private static List<SystemTable<?>> defineOtherObjects() {
         return List.of(
                 ofEmpty("pg_aggregate", "aggfnoid aggtransfn aggfinalfn regproc, aggkind char, aggtranstype oid"),
-                ofEmpty("pg_language", "oid lanowner oid, lanname name, lanispl lanpltrusted bool"),
+                ofEmpty(
+                        "pg_language",
+                        "oid lanowner lanplcallfoid laninline lanvalidator oid, lanname name, lanispl lanpltrusted bool, lanacl text[]"),
                 ofEmpty("pg_cast", "oid castsource casttarget castfunc oid, castcontext castmethod char"),
                 ofEmpty(
                         "pg_operator",
-                        "oid oprnamespace oprleft oprright oprresult oid, oprname name, oprkind char, oprcode regproc"),
-                ofEmpty("pg_opclass", "oid opcmethod opcnamespace opcintype oid, opcname name, opcdefault bool"),
+                        "oid oprnamespace oprowner oprleft oprright oprresult oid, oprname name, oprkind char, oprcode regproc"),
+                ofEmpty(
+                        "pg_opclass",
+                        "oid opcmethod opcnamespace opcowner opcfamily opckeytype opcintype oid, opcname name, opcdefault bool"),
                 ofEmpty("pg_enum", "oid enumtypid oid, enumsortorder float4, enumlabel name"),
                 ofEmpty("pg_range", "rngtypid rngsubtype rngmultitypid rngcollation oid"),
                 ofEmpty(
@@ -82,7 +81,7 @@ final class PgEmptyTables {
                         "schemaname matviewname matviewowner tablespace name, hasindexes ispopulated bool, definition text"),
                 ofEmpty(
                         "pg_extension",
-                        "oid extowner extnamespace oid, extname name, extrelocatable bool, extversion text, extconfig oid[]"),
+                        "oid extowner extnamespace oid, extname name, extrelocatable bool, extversion text, extconfig oid[], extcondition text[]"),
                 ofEmpty("pg_available_extensions", "name name, default_version installed_version comment text"),
                 ofEmpty(
                         "pg_event_trigger",
@@ -99,8 +98,36 @@ final class PgEmptyTables {
                         "oid pubowner oid, pubname name, puballtables pubinsert pubupdate pubdelete pubtruncate pubviaroot bool"),
                 ofEmpty("pg_publication_namespace", "oid pnpubid pnnspid oid"),
                 ofEmpty("pg_publication_rel", "oid prpubid prrelid oid, prqual text, prattrs int2[]"),
-                ofEmpty("pg_default_acl", "oid defaclrole defaclnamespace oid, defaclobjtype char, defaclacl text[]"),
-                ofEmpty("pg_shdescription", "objoid classoid oid, description text"),
                 ofEmpty("pg_locks", "locktype mode text, database relation oid, pid int4, granted bool"));
+    }
+
+    private static List<SystemTable<?>> defineDumpedObjects() {
+        return List.of(
+                ofEmpty("pg_init_privs", "objoid classoid oid, objsubid int4, privtype char, initprivs text[]"),
+                ofEmpty(
+                        "pg_seclabels",
+                        "objoid classoid oid, objsubid int4, objtype text, objnamespace oid, objname provider label text"),
+                ofEmpty("pg_shseclabel", "objoid classoid oid, provider label text"),
+                ofEmpty("pg_transform", "oid trftype trflang oid, trffromsql trftosql regproc"),
+                ofEmpty("pg_opfamily", "oid opfmethod opfnamespace opfowner oid, opfname name"),
+                ofEmpty(
+                        "pg_amop",
+                        "oid amopfamily amoplefttype amoprighttype amopopr amopmethod amopsortfamily oid, amopstrategy int2, amoppurpose char"),
+                ofEmpty(
+                        "pg_amproc",
+                        "oid amprocfamily amproclefttype amprocrighttype oid, amprocnum int2, amproc regproc"),
+                ofEmpty(
+                        "pg_ts_parser",
+                        "oid prsnamespace oid, prsname name, prsstart prstoken prsend prsheadline prslextype regproc"),
+                ofEmpty("pg_ts_template", "oid tmplnamespace oid, tmplname name, tmplinit tmpllexize regproc"),
+                ofEmpty(
+                        "pg_ts_dict",
+                        "oid dictnamespace dictowner dicttemplate oid, dictname name, dictinitoption text"),
+                ofEmpty("pg_ts_config", "oid cfgnamespace cfgowner cfgparser oid, cfgname name"),
+                ofEmpty("pg_largeobject_metadata", "oid lomowner oid, lomacl text[]"),
+                ofEmpty(
+                        "pg_subscription",
+                        "oid subdbid subowner oid, subname subslotname name, subenabled subbinary substream subdisableonerr bool, "
+                                + "subtwophasestate char, subconninfo subsynccommit subskiplsn text, subpublications text[]"));
     }
 }

@@ -2,19 +2,18 @@ package io.nyala.coordinator.system;
 
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.coordinator.system.CatalogRelation.Attribute;
-import io.nyala.metadata.Grant;
-import io.nyala.metadata.Privilege;
+import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.storage.write.SortOrder;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The relations of pg_catalog that describe schemas, tables, views, columns and types. */
@@ -22,7 +21,6 @@ final class PgRelationTables {
     static final int ACCESS_METHOD_OID = 2;
 
     private static final int PAGE_BYTES = 8192;
-    private static final String PRIVILEGE_LETTERS = "rawdDUC";
 
     private PgRelationTables() {}
 
@@ -46,8 +44,8 @@ final class PgRelationTables {
                 .addColumns("nspowner oid", Schema::ownerId)
                 .addLookups(
                         "nspacl text[]",
-                        (catalog, schema) ->
-                                formatGrants(catalog, schema.id(), schema.ownerId(), CatalogView.SCHEMA_PRIVILEGES));
+                        (catalog, schema) -> new AccessLists(catalog)
+                                .formatGrants(schema.id(), schema.ownerId(), CatalogView.SCHEMA_PRIVILEGES));
     }
 
     private static SystemTable<CatalogRelation> defineClass() {
@@ -73,8 +71,8 @@ final class PgRelationTables {
                                 Math.ceilDiv(relation.getStatistics().sizeBytes(), PAGE_BYTES)))
                 .addLookups(
                         "relacl text[]",
-                        (catalog, relation) -> formatGrants(
-                                catalog, relation.oid(), relation.ownerId(), CatalogView.RELATION_PRIVILEGES))
+                        (catalog, relation) -> new AccessLists(catalog)
+                                .formatGrants(relation.oid(), relation.ownerId(), CatalogView.RELATION_PRIVILEGES))
                 .addConstants(
                         "reltype reloftype relfilenode reltablespace reltoastrelid relrewrite oid, relallvisible int4, relchecks int2",
                         0)
@@ -82,9 +80,27 @@ final class PgRelationTables {
                         "relhasindex relisshared relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition bool",
                         false)
                 .addConstants("relispopulated bool", true)
-                .addConstants("relpersistence char", "p")
+                .addColumns("relpersistence char", relation -> relation.isTemporary() ? "t" : "p")
                 .addConstants("relreplident char", "d")
-                .addNulls("reloptions text[], relpartbound text");
+                .addConstants("relfrozenxid relminmxid oid", 0)
+                .addColumns("reloptions text[]", PgRelationTables::formatOptions)
+                .addNulls("relpartbound text");
+    }
+
+    /** Returns PARTITIONED BY and SORT BY as the options of CREATE TABLE ... WITH, or null if relation has neither. */
+    private static @Nullable List<String> formatOptions(CatalogRelation relation) {
+        if (!(relation.stored() instanceof TableMetadata table)) {
+            return null;
+        }
+        List<String> options = Stream.of(
+                        Map.entry("partitioned_by=", table.getPartitionKey()),
+                        Map.entry("sort_by=", SortOrder.of(table).findColumns(table.getColumns())))
+                .filter(option -> !option.getValue().isEmpty())
+                .map(option -> option.getValue().stream()
+                        .map(column -> SqlQuoting.quoteIdentifier(column.name()))
+                        .collect(Collectors.joining(",", option.getKey(), "")))
+                .toList();
+        return options.isEmpty() ? null : options;
     }
 
     private static SystemTable<Attribute> defineAttribute() {
@@ -118,7 +134,7 @@ final class PgRelationTables {
                 .addConstants("attidentity attgenerated attcompression char", "")
                 .addConstants("attstorage char", "p")
                 .addConstants("attalign char", "i")
-                .addNulls("attacl attoptions attfdwoptions text[]");
+                .addNulls("attacl attoptions attfdwoptions attmissingval text[]");
     }
 
     private static SystemTable<DataType> defineType() {
@@ -211,26 +227,5 @@ final class PgRelationTables {
                                 .filter(isListed))
                 .addColumns("schemaname name", relation -> relation.schema().name())
                 .addColumns(nameColumn + " name", CatalogRelation::name);
-    }
-
-    /** Returns entries such as "analyst=ra/owner", or null if only the owner has privileges. */
-    private static @Nullable List<String> formatGrants(
-            CatalogView catalog, int objectId, int ownerId, Set<Privilege> ownerPrivileges) {
-        List<Grant> grants = catalog.getSnapshot().getGrants(objectId);
-        if (grants.isEmpty()) {
-            return null;
-        }
-        Map<Integer, Set<Privilege>> privilegesByGrantee = new LinkedHashMap<>();
-        privilegesByGrantee.put(ownerId, EnumSet.copyOf(ownerPrivileges));
-        grants.forEach(grant -> privilegesByGrantee
-                .computeIfAbsent(grant.granteeId(), _ -> EnumSet.noneOf(Privilege.class))
-                .add(grant.privilege()));
-        return privilegesByGrantee.entrySet().stream()
-                .map(entry -> (entry.getKey() == Role.PUBLIC_ID ? "" : catalog.getRoleName(entry.getKey())) + "="
-                        + entry.getValue().stream()
-                                .map(privilege -> String.valueOf(PRIVILEGE_LETTERS.charAt(privilege.ordinal())))
-                                .collect(Collectors.joining())
-                        + "/" + catalog.getRoleName(ownerId))
-                .toList();
     }
 }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** The relations of pg_catalog that describe the database, its roles and its settings. None shows a password. */
 final class PgServerTables {
-    private static final int DATABASE_OID = 5;
+
     private static final int TABLESPACE_OID = 1663;
     private static final int UTF8_ENCODING = 6;
 
@@ -42,7 +42,7 @@ final class PgServerTables {
 
     private static SystemTable<String> defineDatabase() {
         return SystemTable.ofSmall("pg_database", _ -> Stream.of(CatalogView.DATABASE_NAME))
-                .addConstants("oid oid", DATABASE_OID)
+                .addConstants("oid oid", CatalogView.DATABASE_OID)
                 .addColumns("datname name", name -> name)
                 .addConstants("datdba oid", Role.ADMINISTRATOR_ID)
                 .addConstants("encoding int4", UTF8_ENCODING)
@@ -179,14 +179,16 @@ final class PgServerTables {
     private static SystemTable<QueryInfo> defineActivity() {
         return ClusterTables.defineQueryTable(
                         "pg_stat_activity", info -> info.getState().equals("running"))
-                .addConstants("datid oid", DATABASE_OID)
+                .addConstants("datid oid", CatalogView.DATABASE_OID)
                 .addConstants("datname name", CatalogView.DATABASE_NAME)
+                .addColumns("pid int4", QueryInfo::getProcessId)
+                .addColumns("usesysid oid", QueryInfo::getRoleId)
                 .addColumns("usename name", QueryInfo::getUserName)
                 .addColumns("query_start timestamptz", QueryInfo::getStartMicros)
                 .addConstants("state text", "active")
                 .addColumns("query text", QueryInfo::getText)
                 .addConstants("backend_type text", "client backend")
                 .addNulls(
-                        "pid client_port int4, usesysid oid, application_name client_addr client_hostname wait_event_type wait_event text, backend_start xact_start state_change timestamptz");
+                        "client_port int4, application_name client_addr client_hostname wait_event_type wait_event text, backend_start xact_start state_change timestamptz");
     }
 }

@@ -1,6 +1,9 @@
 package io.nyala.coordinator.system;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.metadata.Schema;
+import io.nyala.plan.VirtualTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +12,27 @@ import java.util.Optional;
 /** The registry of all system tables. It is built when a statement first names one of them. */
 final class SystemTables {
     private static final int FIRST_OID = 12_000;
+
+    /** pg_dump has these compiled in. */
+    private static final Map<String, Integer> POSTGRES_OIDS = Map.of(
+            "pg_type",
+            1247,
+            "pg_proc",
+            1255,
+            "pg_class",
+            1259,
+            "pg_database",
+            1262,
+            "pg_am",
+            2601,
+            "pg_namespace",
+            2615,
+            "pg_rewrite",
+            2618,
+            "pg_collation",
+            3456,
+            "pg_authid",
+            1260);
 
     private record Entry(SystemTable<?> table, CatalogRelation relation) {}
 
@@ -26,6 +50,10 @@ final class SystemTables {
         return Optional.ofNullable(ENTRIES.get(List.of(schemaName, tableName))).map(Entry::relation);
     }
 
+    static int getCatalogOid(String tableName) {
+        return requireNonNull(POSTGRES_OIDS.get(tableName));
+    }
+
     static List<CatalogRelation> getRelations() {
         return RELATIONS;
     }
@@ -37,6 +65,9 @@ final class SystemTables {
         addEntries(entries, SystemSchema.PG_CATALOG, PgEmptyTables.defineTables());
         addEntries(entries, SystemSchema.INFORMATION_SCHEMA, InformationSchemaTables.defineTables());
         addEntries(entries, SystemSchema.SYSTEM, ClusterTables.defineTables());
+        addEntries(entries, SystemSchema.PG_CATALOG, Comments.defineTables());
+        addEntries(entries, SystemSchema.PG_CATALOG, PgDependencyTables.defineTables());
+        addEntries(entries, SystemSchema.PG_CATALOG, List.of(AccessLists.defineDefaultsTable()));
         return entries;
     }
 
@@ -45,7 +76,15 @@ final class SystemTables {
         Schema schema = systemSchema.toSchema();
         for (SystemTable<?> table : tables) {
             CatalogRelation relation = new CatalogRelation(
-                    FIRST_OID + entries.size(), schema, table.getName(), schema.ownerId(), table.getColumns(), null);
+                    POSTGRES_OIDS.getOrDefault(table.getName(), FIRST_OID + entries.size()),
+                    schema,
+                    table.getName(),
+                    schema.ownerId(),
+                    table.getColumns(),
+                    null);
+            if (systemSchema == SystemSchema.PG_CATALOG) {
+                table.addConstants(VirtualTable.TABLE_OID_COLUMN + " oid", relation.oid());
+            }
             entries.put(List.of(schema.name(), table.getName()), new Entry(table, relation));
         }
     }

@@ -81,7 +81,8 @@ public enum FunctionFamily {
             obj_description shobj_description col_description pg_function_is_visible pg_collation_is_visible \
             pg_relation_is_publishable pg_indexes_size pg_is_in_recovery pg_advisory_unlock_all \
             pg_my_temp_schema pg_is_other_temp_schema \
-            pg_client_encoding getdatabaseencoding pg_typeof pg_encoding_to_char pg_get_keywords""");
+            pg_client_encoding getdatabaseencoding pg_typeof pg_encoding_to_char pg_get_keywords \
+            pg_cancel_backend acldefault pg_options_to_table $name_byte""");
 
     private final String title;
     private final String names;

@@ -1,5 +1,6 @@
 package io.nyala.function.library;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.expression.Expression.Literal;
@@ -7,14 +8,18 @@ import io.nyala.function.kernel.Row;
 import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.registry.Declaration;
 import io.nyala.function.registry.Declarations;
+import io.nyala.function.text.InternalChars;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that SessionFunctions implements, and catalog functions whose result is a constant in this system. */
 final class SessionFunctionFamily {
     static final Declarations FUNCTIONS = new Declarations();
+    private static final int NAME_BYTES = 64;
 
     static {
         declareSessionState();
@@ -30,6 +35,28 @@ final class SessionFunctionFamily {
                         "pg_encoding_to_char(int4) name",
                         "The name of an encoding. The only encoding is UTF8, number 6.")
                 .evaluateRows(row -> row.getLong(0) == 6 ? "UTF8" : "");
+        FUNCTIONS
+                .declare("$name_byte(name, int4) char", "name[index], counted from 0.")
+                .evaluateRows(row -> {
+                    byte[] bytes = Arrays.copyOf(row.getString(0).getBytes(UTF_8), NAME_BYTES);
+                    long index = row.getLong(1);
+                    return index < 0 || index >= bytes.length ? null : InternalChars.fromByte(bytes[(int) index]);
+                });
+        FUNCTIONS
+                .declare(
+                        "pg_options_to_table(text[]) record",
+                        "Splits each name=value into option_name and option_value.")
+                .bindSetFunction(types -> new BoxedSetFunction(
+                        types,
+                        List.of("option_name", "option_value"),
+                        List.of(DataType.TEXT, DataType.TEXT),
+                        true,
+                        row -> ((List<?>) row.getValue(0))
+                                .stream()
+                                        .filter(Objects::nonNull)
+                                        .map(option -> Arrays.asList(
+                                                Arrays.copyOf(option.toString().split("=", 2), 2)))
+                                        .iterator()));
         FUNCTIONS
                 .declare(
                         "pg_get_keywords() record",
@@ -54,6 +81,7 @@ final class SessionFunctionFamily {
         declareDelegate("current_user current_role user() name", "The role whose privileges apply.");
         declareDelegate("session_user() name", "The role that logged in.");
         declareDelegate("pg_backend_pid() int4", "The number of the session.");
+        declareDelegate("pg_my_temp_schema() oid", "The session's temporary schema, or 0 if it has none yet.");
         declareDelegate("metadata_version() int8", "The metadata version that the statement reads.");
         declareDelegate(
                 "current_setting(text, bool?) text", "The value of a setting. With true, NULL for an unknown name.");
@@ -61,6 +89,10 @@ final class SessionFunctionFamily {
                         "set_config(text, text, bool) text",
                         "Changes a setting, for the transaction only if the third argument is true.")
                 .acceptNulls()
+                .markVolatile();
+        declareDelegate(
+                        "pg_cancel_backend(int4) bool",
+                        "Cancels the running statement of the session with this pid in pg_stat_activity, on any worker.")
                 .markVolatile();
         declareDelegate("cancel_query(text) bool", "Cancels the query with this id in system.queries.")
                 .markVolatile();
@@ -75,6 +107,11 @@ final class SessionFunctionFamily {
         declareDelegate("to_regclass(text) regclass", "The relation of this name, or NULL.");
         declareDelegate("to_regtype(text) regtype", "The type of this name, or NULL.");
         declareDelegate("to_regnamespace(text) regnamespace", "The schema of this name, or NULL.");
+        declareDelegate(
+                "obj_description shobj_description(oid, name?) text",
+                "The comment on an object of the named catalog table.");
+        declareDelegate("col_description(oid, int4) text", "The comment on a column, by its relation and number.");
+        declareDelegate("acldefault(char, oid) text[]", "The privileges on a new object of a kind and an owner.");
         declareDelegate("pg_get_userbyid(oid) name", "The name of a role.");
         declareDelegate(
                 "pg_table_is_visible pg_type_is_visible(oid) bool",
@@ -122,8 +159,7 @@ final class SessionFunctionFamily {
                 "pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_partkeydef pg_tablespace_location(oid) text",
                 absentObject,
                 null);
-        declareConstant("obj_description shobj_description(oid, name?) text", "NULL: objects have no comments.", null);
-        declareConstant("col_description(oid, int4) text", "NULL: columns have no comments.", null);
+
         declareConstant(
                 "pg_function_is_visible pg_collation_is_visible(oid) bool",
                 "True: all functions and collations are in pg_catalog.",
@@ -132,8 +168,9 @@ final class SessionFunctionFamily {
         declareConstant("pg_indexes_size(regclass) int8", "0: tables have no indexes.", 0L);
         declareConstant("pg_advisory_unlock_all() text", "An empty text: there are no advisory locks.", "");
         declareConstant("pg_is_in_recovery() bool", "False: every worker accepts writes.", false);
-        declareConstant("pg_my_temp_schema() oid", "0: there are no temporary schemas.", 0L);
-        declareConstant("pg_is_other_temp_schema(oid) bool", "False: there are no temporary schemas.", false);
+
+        declareConstant(
+                "pg_is_other_temp_schema(oid) bool", "False: a session sees only its own temporary schema.", false);
         declareConstant("pg_client_encoding getdatabaseencoding() name", "UTF8.", "UTF8");
     }
 

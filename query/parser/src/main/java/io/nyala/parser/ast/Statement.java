@@ -48,7 +48,7 @@ public sealed interface Statement {
         }
     }
 
-    record Explain(Statement statement, boolean isAnalyze, boolean isVerbose) implements Statement {}
+    record Explain(Statement statement, boolean isAnalyze, boolean isVerbose, boolean isJson) implements Statement {}
 
     /**
      * COPY table FROM STDIN.
@@ -94,6 +94,39 @@ public sealed interface Statement {
             Query query,
             boolean hasData)
             implements Statement {}
+
+    record CreateTableLike(
+            QualifiedName name,
+            boolean ifNotExists,
+            QualifiedName source,
+            boolean includesComments,
+            List<String> partitionColumns,
+            List<String> sortColumns)
+            implements Statement {}
+
+    enum CommitAction {
+        PRESERVE_ROWS,
+        DELETE_ROWS,
+        DROP
+    }
+
+    /** @param creation any form of CREATE TABLE, without its ON COMMIT clause */
+    record OnCommit(Statement creation, QualifiedName table, CommitAction action) implements Statement {}
+
+    enum CommentTarget {
+        TABLE,
+        VIEW,
+        COLUMN,
+        SCHEMA,
+        ROLE,
+        DATABASE
+    }
+
+    /** @param text empty for NULL */
+    record Comment(CommentTarget target, QualifiedName name, String text) implements Statement {}
+
+    /** LOCK TABLE ... IN ACCESS SHARE MODE. */
+    record LockTables(List<QualifiedName> tables) implements Statement {}
 
     /** @param queryText the source text of query */
     record CreateView(QualifiedName name, boolean isReplace, List<String> columnNames, Query query, String queryText)
@@ -179,6 +212,12 @@ public sealed interface Statement {
             List<QualifiedName> objects,
             List<String> grantees)
             implements Statement {}
+
+    /**
+     * @param ownerNames empty for the current role
+     * @param grant has the target TABLE or SCHEMA, and the names of IN SCHEMA as its objects
+     */
+    record AlterDefaultPrivileges(List<String> ownerNames, GrantPrivileges grant) implements Statement {}
 
     record GrantRoles(boolean isRevoke, List<String> roles, List<String> members) implements Statement {}
 

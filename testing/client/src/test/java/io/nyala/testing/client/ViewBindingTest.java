@@ -91,7 +91,7 @@ class ViewBindingTest extends ClientTestBase {
 
         assertThat(query("SELECT * FROM v")).containsExactly("10");
         assertThat(query("SELECT pg_get_viewdef('v'), pg_get_viewdef('v'::regclass)"))
-                .containsExactly(getDefinition("v") + "|" + getDefinition("v"));
+                .containsExactly(getDefinition("v") + ";|" + getDefinition("v") + ";");
         assertThat(getDefinition("v")).isEqualTo("SELECT a FROM " + schemaName + "_backup.t WHERE id = 1");
         execute("DROP SCHEMA " + schemaName + "_backup CASCADE");
         assertFails("SELECT * FROM v", "42P01");

@@ -1,0 +1,188 @@
+package io.nyala.metadata.state;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Column;
+import io.nyala.metadata.DataFile;
+import io.nyala.metadata.FileIds;
+import io.nyala.metadata.Grant;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Privilege;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.Role;
+import io.nyala.metadata.Schema;
+import io.nyala.metadata.ViewDefinition;
+import io.nyala.metadata.ViewMetadata;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.manifest.ManifestEntry;
+import io.nyala.metadata.manifest.ManifestList;
+import io.nyala.metadata.manifest.ManifestWriter;
+import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.vector.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The temporary tables and views of one session, detached from the snapshot in which they were changed. Immutable. They
+ * are never part of a delta. See journal/temporary-tables.md.
+ */
+public final class TemporaryRelations {
+    public static final TemporaryRelations EMPTY = new TemporaryRelations();
+
+    /** The catalog numbers its replica sets from 0, so a set that only a temporary file uses needs an id above all those. */
+    private static final int FIRST_REPLICA_SET_ID = 1 << 30;
+
+    private static final List<Grant> SCHEMA_GRANTS =
+            List.of(new Grant(Role.PUBLIC_ID, Privilege.USAGE), new Grant(Role.PUBLIC_ID, Privilege.CREATE));
+
+    /**
+     * @param writeIds the open writes of a table's files
+     * @param usedTypes the types of the columns that a view uses
+     */
+    private record Entry(
+            Relation relation, List<Grant> grants, Set<Long> writeIds, Optional<List<DataType>> usedTypes) {}
+
+    private final Map<Integer, Entry> entries = new HashMap<>();
+    private final Map<List<String>, ReplicaSet> replicaSets = new HashMap<>();
+    private long retainedBytes;
+
+    private TemporaryRelations() {}
+
+    /** Returns snapshot with the temporary schema. It omits each view whose dependency has been dropped or retyped. */
+    public MetadataSnapshot addTo(MetadataSnapshot snapshot) {
+        MetadataState state = new MetadataState((MetadataState) snapshot);
+        state.putSchema(Schema.TEMPORARY);
+        state.schemaIdsByName = state.schemaIdsByName.plus(Schema.TEMPORARY_ALIAS, Schema.TEMPORARY.id());
+        state.grants = state.grants.plus(Schema.TEMPORARY.id(), SCHEMA_GRANTS);
+        replicaSets.values().forEach(set -> state.replicaSets = state.replicaSets.plus(set.id(), set));
+        entries.forEach((relationId, entry) -> {
+            state.putRelation(entry.relation);
+            if (!entry.grants.isEmpty()) {
+                state.grants = state.grants.plus(relationId, entry.grants);
+            }
+        });
+        entries.forEach((relationId, entry) -> {
+            if (state.views.containsKey(relationId) && !entry.usedTypes.equals(findUsedTypes(state, entry.relation))) {
+                new RelationEditor(state).dropRelation(new Change.DropRelation(relationId, true));
+            }
+        });
+        return state;
+    }
+
+    /** Returns the temporary relations of snapshot, which is a result of addTo with uncommitted changes. */
+    public TemporaryRelations extractFrom(MetadataSnapshot snapshot) {
+        MetadataState state = (MetadataState) snapshot;
+        TemporaryRelations result = new TemporaryRelations();
+        result.replicaSets.putAll(replicaSets);
+        int schemaId = Schema.TEMPORARY.id();
+        state.relationsByName
+                .subMap(new MetadataState.RelationName(schemaId, ""), new MetadataState.RelationName(schemaId + 1, ""))
+                .values()
+                .forEach(relation -> result.addEntry(state, relation, entries.get(relation.getId())));
+        return result;
+    }
+
+    /** Returns the writes that must stay open, since closing one deletes its files. */
+    public Set<Long> getWriteIds() {
+        return entries.values().stream()
+                .flatMap(entry -> entry.writeIds.stream())
+                .collect(Collectors.toSet());
+    }
+
+    public Set<Long> getWriteIds(int tableId) {
+        Entry entry = entries.get(tableId);
+        return entry == null ? Set.of() : entry.writeIds;
+    }
+
+    public @Nullable Relation findRelation(int relationId) {
+        Entry entry = entries.get(relationId);
+        return entry == null ? null : entry.relation;
+    }
+
+    public long getRetainedBytes() {
+        return retainedBytes;
+    }
+
+    private void addEntry(MetadataState state, Relation relation, @Nullable Entry previous) {
+        Relation detached = relation;
+        Set<Long> writeIds = new HashSet<>();
+        if (previous != null && previous.relation == relation) {
+            writeIds = previous.writeIds;
+        } else if (relation instanceof TableState table) {
+            detached = detachTable(state, table, writeIds);
+        }
+        entries.put(
+                relation.getId(),
+                new Entry(detached, state.getGrants(relation.getId()), writeIds, findUsedTypes(state, relation)));
+        retainedBytes += relation instanceof TableState table
+                ? table.definitionBlob.getSizeBytes()
+                        + table.manifestList.blobs().stream()
+                                .mapToLong(Blob::getSizeBytes)
+                                .sum()
+                : ((ViewMetadata) relation).getDefinition().sqlText().length();
+    }
+
+    /** Gives the files of table private replica sets, and adds their writes to writeIds. */
+    private TableState detachTable(MetadataState state, TableState table, Set<Long> writeIds) {
+        List<Blob> blobs = new ArrayList<>();
+        for (Blob blob : table.manifestList.blobs()) {
+            PackedManifest manifest = new PackedManifest(blob);
+            boolean isDetached = true;
+            for (int index = 0; index < manifest.getFileCount(); index++) {
+                writeIds.add(FileIds.getWriteId(manifest.getFileId(index)));
+                isDetached &= manifest.getReplicaSetId(index) >= FIRST_REPLICA_SET_ID;
+            }
+            blobs.addAll(
+                    isDetached
+                            ? List.of(blob)
+                            : ManifestWriter.writeEntries(manifest.getEntries().stream()
+                                    .map(entry ->
+                                            new ManifestEntry(detachFile(state, entry.file()), entry.attributes()))
+                                    .toList()));
+        }
+        ManifestList list = table.manifestList;
+        return table.withFiles(
+                table.mappingBlobs,
+                new ManifestList(List.copyOf(blobs), list.fileCount(), list.rowCount(), list.sizeBytes()));
+    }
+
+    private DataFile detachFile(MetadataState state, DataFile file) {
+        int nextSetId = FIRST_REPLICA_SET_ID + replicaSets.size();
+        ReplicaSet set = replicaSets.computeIfAbsent(
+                state.getReplicaSet(file.replicaSetId()).workerNames(),
+                names -> new ReplicaSet(nextSetId, names, state.version));
+        return new DataFile(
+                file.fileId(),
+                file.sizeBytes(),
+                file.rowCount(),
+                file.checksum(),
+                set.id(),
+                file.columnMappingId(),
+                file.partitionValues());
+    }
+
+    /** Returns nothing if state lacks a dependency of relation. A missing column has no type in the result. */
+    private static Optional<List<DataType>> findUsedTypes(MetadataState state, Relation relation) {
+        List<DataType> types = new ArrayList<>();
+        if (relation instanceof ViewMetadata view) {
+            for (ViewDefinition.Dependency dependency : view.getDefinition().dependencies()) {
+                Relation used = state.relations.get(dependency.relationId());
+                if (used == null) {
+                    return Optional.empty();
+                }
+                dependency
+                        .columnIds()
+                        .forEach(columnId ->
+                                used.findColumn(columnId).map(Column::type).ifPresent(types::add));
+            }
+        }
+        return Optional.of(types);
+    }
+}

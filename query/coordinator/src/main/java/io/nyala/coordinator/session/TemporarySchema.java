@@ -1,0 +1,183 @@
+package io.nyala.coordinator.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.ColumnStatistics;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.PartitionSelection;
+import io.nyala.metadata.Relation;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.state.TemporaryRelations;
+import io.nyala.parser.ast.Statement.CommitAction;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's temporary relations as of its last commit. Their files belong to writes that stay open, so the catalog has
+ * them deleted when the session aborts those writes, or when its worker restarts.
+ */
+public final class TemporarySchema {
+    private final MetadataService metadata;
+    private final Map<Integer, CommitAction> commitActionsByTableId = new HashMap<>();
+
+    /** Null until the session first creates a temporary relation. */
+    private @Nullable TemporaryRelations relations;
+
+    TemporarySchema(MetadataService metadata) {
+        this.metadata = metadata;
+    }
+
+    public void setCommitAction(int tableId, CommitAction action) {
+        if (action != CommitAction.PRESERVE_ROWS) {
+            commitActionsByTableId.put(tableId, action);
+        }
+    }
+
+    /** Returns 0 unless table is temporary, and the current transaction has not changed it. */
+    public int getWriteCount(TableMetadata table) {
+        return relations != null && table.equals(relations.findRelation(table.getId()))
+                ? relations.getWriteIds(table.getId()).size()
+                : 0;
+    }
+
+    public boolean isCreated() {
+        return relations != null;
+    }
+
+    void createSchema() {
+        relations = requireNonNullElse(relations, TemporaryRelations.EMPTY);
+    }
+
+    MetadataSnapshot addTo(MetadataSnapshot committedSnapshot) {
+        return relations == null ? committedSnapshot : relations.addTo(committedSnapshot);
+    }
+
+    long getRetainedBytes() {
+        return relations == null ? 0 : relations.getRetainedBytes();
+    }
+
+    /** Throws if the unoptimized plan root reads a table whose files the catalog has had deleted. */
+    void checkReads(MetadataSnapshot snapshot, PlanNode root) {
+        TemporaryRelations current = relations;
+        if (current == null || current.getWriteIds().stream().noneMatch(snapshot::isWriteClosed)) {
+            return;
+        }
+        for (PlanNode node : PlanTraversal.listNodes(root)) {
+            if (node instanceof PlanNode.TableScan scan
+                    && current.getWriteIds((int) scan.tableId()).stream().anyMatch(snapshot::isWriteClosed)) {
+                throw new NyalaException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "temporary table \"%s\" has expired: it has rows that are older than the catalog's write-timeout"
+                                        .formatted(scan.tableName()))
+                        .withHint("Truncate or drop the table, and fill it again.");
+            }
+        }
+    }
+
+    /** Returns the changes of ON COMMIT. snapshot is what the committing transaction sees. */
+    List<Change> listCommitChanges(MetadataSnapshot snapshot) {
+        List<Change> changes = new ArrayList<>();
+        commitActionsByTableId.forEach((tableId, action) -> snapshot.findTable(tableId)
+                .ifPresent(table -> {
+                    if (action == CommitAction.DROP) {
+                        changes.add(new Change.DropRelation(tableId, true));
+                    } else if (table.hasFiles(PartitionSelection.ALL)) {
+                        changes.add(new Change.DropPartitions(tableId, List.of()));
+                    }
+                }));
+        return changes;
+    }
+
+    TemporaryRelations extractRelations(MetadataSnapshot changedSnapshot) {
+        return requireNonNull(relations).extractFrom(changedSnapshot);
+    }
+
+    /** Makes newRelations current, and aborts the writes that have no file in them. */
+    void replaceRelations(TemporaryRelations newRelations) {
+        if (relations != null) {
+            Set<Long> retainedIds = newRelations.getWriteIds();
+            relations.getWriteIds().stream()
+                    .filter(writeId -> !retainedIds.contains(writeId))
+                    .forEach(metadata::abortWrite);
+            relations = newRelations;
+            commitActionsByTableId.keySet().removeIf(tableId -> newRelations.findRelation(tableId) == null);
+        }
+    }
+
+    /** The catalog merges the statistics of other tables. A temporary one has those of the last write that doubled it. */
+    static Change createStatistics(TableMetadata table, WriteStatistics written) {
+        Map<Integer, ColumnStatistics> statisticsByColumnId = new HashMap<>();
+        written.sketchesByColumnId().forEach((columnId, sketch) -> {
+            ColumnStatistics statistics = sketch.toStatistics();
+            statisticsByColumnId.put(
+                    columnId,
+                    sketch.minimum() instanceof Number
+                            ? statistics
+                            : new ColumnStatistics(statistics.distinctCount(), statistics.nullFraction(), null, null));
+        });
+        return new Operation.SetStatistics(table.getId(), statisticsByColumnId);
+    }
+
+    /** Whether change, which leads from previousSnapshot to nextSnapshot, must not be sent to the catalog. */
+    static boolean isTemporaryChange(Change change, MetadataSnapshot previousSnapshot, MetadataSnapshot nextSnapshot) {
+        int objectId =
+                change instanceof Operation.SetStatistics set ? set.tableId() : getRelationId((Change.Request) change);
+        return previousSnapshot
+                .findRelation(objectId)
+                .or(() -> nextSnapshot.findRelation(objectId))
+                .filter(Relation::isTemporary)
+                .isPresent();
+    }
+
+    /** Returns an id that no relation has if request changes another kind of object. */
+    private static int getRelationId(Change.Request request) {
+        return switch (request) {
+            case Change.CreateTable change -> change.tableId();
+            case Change.AddColumn change -> change.tableId();
+            case Change.DropColumn change -> change.tableId();
+            case Change.RenameColumn change -> change.tableId();
+            case Change.AlterColumnType change -> change.tableId();
+            case Change.DropNotNull change -> change.tableId();
+            case Change.AddFiles change -> change.tableId();
+            case Change.OverwritePartitions change -> change.tableId();
+            case Change.DropPartitions change -> change.tableId();
+            case Change.VerifyRows change -> change.tableId();
+            case Change.SetFileAttributes change -> change.tableId();
+            case Change.DeleteFiles change -> change.tableId();
+            case Change.LockFiles change -> change.tableId();
+            case Change.ReplaceFiles change -> change.tableId();
+            case Change.RecordLabel change -> change.tableId();
+            case Change.RecordImport change -> change.tableId();
+            case Change.CreateView change -> change.viewId();
+            case Change.DropRelation change -> change.relationId();
+            case Change.RenameRelation change -> change.relationId();
+            case Change.SetOwner change -> change.objectId();
+            case Change.SetExtension change -> change.objectId();
+            case Change.SetPrivileges change -> change.objectId();
+            case Change.CreateSchema _,
+                    Change.RenameSchema _,
+                    Change.DropSchema _,
+                    Change.VerifyTables _,
+                    Change.AwaitLock _,
+                    Change.UpdateReplicaSet _,
+                    Change.SetWorkerLifecycle _,
+                    Change.CreateRole _,
+                    Change.AlterRole _,
+                    Change.DropRole _,
+                    Change.SetMembership _ -> 0;
+        };
+    }
+}

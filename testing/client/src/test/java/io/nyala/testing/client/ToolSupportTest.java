@@ -1,0 +1,135 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.harness.Await;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** pg_dump, and the statements that administration tools send. */
+class ToolSupportTest extends ClientTestBase {
+    @Test
+    void dumpRestoresDefinitionsRowsCommentsAndPrivileges() throws Exception {
+        String roleName = "\"" + schemaName + " reader\"";
+        execute(
+                "CREATE ROLE " + roleName,
+                "ALTER DEFAULT PRIVILEGES IN SCHEMA %s GRANT SELECT, INSERT ON TABLES TO %s"
+                        .formatted(schemaName, roleName),
+                "CREATE TABLE t (id bigint NOT NULL, old int, note text, at timestamptz, \"Day\" date) PARTITIONED BY (\"Day\") SORT BY (id, at)",
+                "INSERT INTO t VALUES (1, 0, E'a\\tb', '2026-01-01 00:00+00', '2026-01-01'), (2, 0, NULL, NULL, NULL)",
+                "CREATE VIEW z (key, remark) AS SELECT id, note FROM t WHERE id < 10",
+                "CREATE VIEW a AS SELECT * FROM z",
+                "ALTER TABLE t DROP old",
+                "COMMENT ON COLUMN t.note IS 'it''s free text'",
+                "COMMENT ON SCHEMA " + schemaName + " IS 'freight'");
+        List<String> expectedDump = dumpSchema();
+        List<String> expectedDefinition = query("SHOW CREATE TABLE t");
+        execute("DROP SCHEMA " + schemaName + " CASCADE");
+
+        ProcessResult restore =
+                runClient(String.join("\n", expectedDump), "psql", "--no-psqlrc", "--set=ON_ERROR_STOP=on");
+
+        assertThat(restore.exitStatus()).as(restore.output()).isZero();
+        assertThat(dumpSchema()).containsExactlyInAnyOrderElementsOf(expectedDump);
+        assertThat(String.join("\n", expectedDump))
+                .contains("it''s free text", "'freight'", "ALTER DEFAULT PRIVILEGES", "GRANT SELECT,INSERT ON TABLE ");
+        assertThat(query("SHOW CREATE TABLE t")).isEqualTo(expectedDefinition);
+        assertThat(query("SELECT key, remark FROM a ORDER BY key")).containsExactly("1|a\tb", "2|null");
+    }
+
+    @Test
+    void defaultPrivilegesApplyToLaterObjectsOfTheirOwnerAndSchema() throws SQLException {
+        String owner = schemaName + "_owner";
+        String reader = schemaName + "_reader";
+        execute(
+                "CREATE ROLE " + owner,
+                "CREATE ROLE " + reader,
+                "GRANT ALL ON SCHEMA %s TO %s".formatted(schemaName, owner),
+                "SET ROLE " + owner,
+                "CREATE TABLE earlier (n int)",
+                "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + reader,
+                "ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT INSERT ON TABLES TO " + reader,
+                "CREATE TABLE granted (n int)",
+                "CREATE VIEW granted_view AS SELECT 1 AS n");
+        assertFails("ALTER DEFAULT PRIVILEGES FOR ROLE admin GRANT SELECT ON TABLES TO " + owner, "42501");
+        assertFails("COMMENT ON SCHEMA " + schemaName + " IS 'x'", "42501");
+        execute(
+                "RESET ROLE",
+                "CREATE TABLE of_admin (n int)",
+                "ALTER DEFAULT PRIVILEGES FOR ROLE %s REVOKE ALL ON TABLES FROM %s".formatted(owner, reader),
+                "SET ROLE " + owner,
+                "CREATE TABLE later (n int)");
+        assertFails("COMMENT ON TABLE of_admin IS 'x'", "42501");
+        assertFails("CREATE TEMP TABLE copied (LIKE of_admin)", "42501");
+        execute("RESET ROLE");
+
+        assertThat(query("SELECT table_name, privilege_type FROM information_schema.table_privileges WHERE grantee = '"
+                        + reader + "'"))
+                .containsExactlyInAnyOrder("granted|SELECT", "granted_view|SELECT");
+        execute("DROP TABLE granted", "DROP VIEW granted_view");
+        assertFails("DROP ROLE " + reader, "2BP01").hasMessageContaining("default privileges");
+    }
+
+    @Test
+    void cancelsOnlyTheNamedSessionOfAnotherWorker() throws Exception {
+        execute("CREATE USER " + schemaName + " PASSWORD 'password-for-tests'");
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+                Connection target = openConnection(1, Map.of());
+                Connection otherUser =
+                        openConnection(2, Map.of("user", schemaName, "password", "password-for-tests"))) {
+            String processId = query(target, "SELECT pg_backend_pid()").getFirst();
+            String cancelSql = "SELECT pg_cancel_backend(" + processId + ")";
+            assertThat(query(cancelSql)).containsExactly("f");
+            Future<?> sleep = executor.submit(() -> assertFails(target, "SELECT pg_sleep(100)", "57014"));
+            Await.waitUntil(
+                    "the statement runs",
+                    () -> !query("SELECT FROM pg_stat_activity WHERE pid = " + processId)
+                            .isEmpty());
+
+            assertThat(query(otherUser, cancelSql)).containsExactly("f");
+            assertThat(query(cancelSql)).containsExactly("t");
+
+            sleep.get();
+            assertThat(query(target, "SELECT 1")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void explainsAsJson() throws SQLException {
+        execute("CREATE TABLE t PARTITIONED BY (part) AS SELECT n, n % 4 AS part FROM generate_series(1, 100) n");
+
+        JsonNode estimated = explainQuery("FORMAT JSON");
+        JsonNode measured = explainQuery("ANALYZE, FORMAT JSON");
+
+        assertThat(estimated.at("/0/Plan/Plan Rows").asInt()).isEqualTo(50);
+        assertThat(estimated.findValues("Actual Rows")).isEmpty();
+        assertThat(measured.findParent("Relation Name").get("Actual Rows").asInt())
+                .isEqualTo(50);
+        assertThat(measured.findValue("Files").asInt()).isEqualTo(2);
+        assertThat(measured.at("/0/Execution Time").asDouble()).isPositive();
+    }
+
+    private JsonNode explainQuery(String options) throws SQLException {
+        return new JsonMapper()
+                .readTree(query("EXPLAIN (" + options + ") SELECT n FROM t WHERE part < 2")
+                        .getFirst());
+    }
+
+    /** Omits the lines with a key that differs for each dump. */
+    private List<String> dumpSchema() throws Exception {
+        ProcessResult dump = runClient("", "pg_dump", "--schema=" + schemaName);
+        assertThat(dump.exitStatus()).as(dump.output()).isZero();
+        return dump.output()
+                .lines()
+                .filter(line -> !line.matches("\\\\(un)?restrict .*"))
+                .toList();
+    }
+}

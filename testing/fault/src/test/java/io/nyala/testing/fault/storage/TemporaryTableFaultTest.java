@@ -1,0 +1,65 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.harness.LocalCluster.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TemporaryTableFaultTest {
+    private static final String CREATE_SQL = "CREATE TEMP TABLE scratch AS SELECT n FROM generate_series(1, 100) n";
+    private static final long HEAP_BYTES = 512L << 20;
+
+    @Test
+    void tableOutlivesAReplicaAndTheCatalogButNotItsCoordinator(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 3, 1);
+                Connection session = cluster.openConnection(0)) {
+            List<String> workerNames = cluster.getWorkerNames();
+            executeSql(session, CREATE_SQL);
+            assertThat(countDataFiles(cluster)).isEqualTo(3);
+
+            cluster.killNodes(workerNames.getLast(), cluster.getCatalogNames().getFirst());
+            assertThat(executeSql(session, "SELECT sum(n) FROM scratch")).containsExactly(List.of("5050"));
+
+            cluster.killNodes(workerNames.getFirst());
+            cluster.startAllNodes();
+            Await.waitUntil("the files of the killed session are deleted", () -> countDataFiles(cluster) == 0);
+        }
+    }
+
+    @Test
+    void tableThatOutlivesTheWriteTimeoutIsRefused(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 1, 1, HEAP_BYTES, Map.of("write-timeout", "5s"));
+                Connection session = cluster.openConnection(0)) {
+            executeSql(session, CREATE_SQL);
+            Await.waitUntil("the write has expired", () -> countDataFiles(cluster) == 0);
+
+            assertThatThrownBy(() -> executeSql(session, "SELECT sum(n) FROM scratch"))
+                    .hasFieldOrPropertyWithValue("SQLState", "55000")
+                    .hasMessageContaining("has expired");
+            executeSql(session, "TRUNCATE scratch");
+            assertThat(executeSql(session, "SELECT count(n) FROM scratch")).containsExactly(List.of("0"));
+        }
+    }
+
+    private static long countDataFiles(LocalCluster cluster) throws IOException {
+        long fileCount = 0;
+        for (String name : cluster.getWorkerNames()) {
+            try (Stream<Path> paths = Files.list(cluster.getDataDirectory(name).resolve("files/files"))) {
+                fileCount += paths.filter(path -> path.toString().endsWith(".parquet"))
+                        .count();
+            }
+        }
+        return fileCount;
+    }
+}
