@@ -103,6 +103,15 @@ class ModificationTest extends ClientTestBase {
     }
 
     @Test
+    void eachWhenClauseHasItsOwnRowSubquery() throws SQLException {
+        execute("""
+                MERGE INTO t USING (VALUES (1), (2)) s (id) ON t.id = s.id
+                WHEN MATCHED AND s.id = 1 THEN UPDATE SET (id, note) = (SELECT 10 / (2 - s.id), 'x')
+                WHEN MATCHED THEN UPDATE SET (note, id) = (SELECT 'y', 20 / (s.id - 1))""");
+        assertThat(query("SELECT id, note FROM t WHERE id > 5 ORDER BY id")).containsExactly("10|x", "20|y");
+    }
+
+    @Test
     void evaluatesANondeterministicChoiceOnce() throws SQLException {
         execute("CREATE TABLE large AS SELECT i AS id, 0 AS mark FROM generate_series(1, 300000) i");
         int deletedCount = countChanges("DELETE FROM large WHERE random() < 0.01");

@@ -14,6 +14,9 @@ final class ModificationGenerator {
     private final RandomSchema.Table table;
     private final boolean usesPostgres17;
 
+    /** PostgreSQL stores wrong values if two WHEN clauses assign the row of a subquery. */
+    private boolean hasRowSubquery;
+
     /** @param usesPostgres17 whether MERGE may have RETURNING and NOT MATCHED BY SOURCE */
     ModificationGenerator(RandomSchema schema, long seed, boolean usesPostgres17) {
         this.usesPostgres17 = usesPostgres17;
@@ -68,20 +71,22 @@ final class ModificationGenerator {
         boolean isUnique = choices.chooseWithPercent(65);
         Source source = generateSource(isUnique);
         List<TypedSql> columns = concatenateColumns(target, source);
-        StringBuilder sql = new StringBuilder("MERGE INTO " + target.sql() + " USING " + source.sql() + " ON "
-                + generateLink(target, source, isUnique) + generateConjunct(columns, 20));
-        List<String> matches = new ArrayList<>(
-                List.of("MATCHED", "NOT MATCHED", "NOT MATCHED BY SOURCE").subList(0, usesPostgres17 ? 3 : 2));
+        String condition = generateLink(target, source, isUnique) + generateConjunct(columns, 20);
+        StringBuilder sql =
+                new StringBuilder("MERGE INTO " + target.sql() + " USING " + source.sql() + " ON " + condition);
+        // Both kinds of NOT MATCHED together make a FULL JOIN, whose condition may have no subquery on both sides.
+        List<String> matches = new ArrayList<>(List.of("MATCHED", "NOT MATCHED", "NOT MATCHED BY SOURCE")
+                .subList(0, usesPostgres17 && !condition.contains("SELECT") ? 3 : 2));
         do {
             String match = choices.chooseFrom(matches);
             boolean isInsert = match.equals("NOT MATCHED");
             List<TypedSql> visibleColumns =
                     isInsert ? source.columns() : match.equals("MATCHED") ? columns : target.columns();
-            String condition = generateConjunct(visibleColumns, 55);
-            if (condition.isEmpty()) {
+            String conjunct = generateConjunct(visibleColumns, 55);
+            if (conjunct.isEmpty()) {
                 matches.remove(match);
             }
-            sql.append(" WHEN " + match + condition + " THEN " + generateAction(isInsert, visibleColumns));
+            sql.append(" WHEN " + match + conjunct + " THEN " + generateAction(isInsert, visibleColumns));
         } while (!matches.isEmpty() && choices.chooseWithPercent(70));
         return sql + (usesPostgres17 ? generateReturning(columns) : "");
     }
@@ -116,9 +121,10 @@ final class ModificationGenerator {
     private String generateSetClause(List<TypedSql> columns) {
         List<TypedSql> targets = chooseTargets();
         return " SET "
-                + switch (choices.chooseBelow(8)) {
+                + switch (hasRowSubquery ? 0 : choices.chooseBelow(8)) {
                     case 0 -> formatNames(targets) + " = ROW(" + generateValues(targets, columns, true) + ")";
                     case 1 -> {
+                        hasRowSubquery = true;
                         Source lookup = queries.readTable(choices.chooseFrom(tables));
                         yield formatNames(targets) + " = (SELECT " + generateValues(targets, lookup.columns(), false)
                                 + " FROM " + lookup.sql() + " WHERE "
