@@ -1,7 +1,9 @@
 package io.nyala.metadata;
 
 import io.nyala.vector.DataType;
+import io.nyala.vector.Names;
 import io.nyala.vector.TypeKind;
+import java.util.stream.IntStream;
 
 /** The column type changes that every stored value survives, so that no file has to be rewritten. */
 public final class TypeWidening {
@@ -21,8 +23,19 @@ public final class TypeWidening {
                         (to.kind() == TypeKind.TEXT || to.kind() == TypeKind.VARCHAR)
                                 && (to.precision() == 0
                                         || (from.precision() > 0 && to.precision() >= from.precision()));
+                    case ARRAY, MAP ->
+                        to.kind() == from.kind() && isWidening(from.getElementType(), to.getElementType());
+                    case STRUCT ->
+                        to.kind() == from.kind()
+                                && IntStream.range(0, from.children().size())
+                                        .allMatch(index -> keepsField(from, index, to));
                     default -> false;
                 };
+    }
+
+    private static boolean keepsField(DataType from, int fieldIndex, DataType to) {
+        int newIndex = Names.findFieldIndex(to.fieldNames(), from.getFieldName(fieldIndex));
+        return newIndex >= 0 && isWidening(from.getChildType(fieldIndex), to.getChildType(newIndex));
     }
 
     private static boolean holdsDigits(DataType type, int integerDigitCount, int scale) {

@@ -54,14 +54,16 @@ public final class ValueCodec {
     }
 
     /**
-     * Encodes type in prefix order as kind OID, precision, scale and child count, for a repeated int32 field. A record
-     * has the count of its field names in place of the scale. They follow its children, each as a length and characters.
+     * Encodes type in prefix order as kind OID, precision, scale and child count, for a repeated int32 field. A record or
+     * struct has the count of its field names in place of the scale. They follow its children, each as a length and characters.
      */
     public static List<Integer> encodeType(DataType type) {
         List<Integer> numbers = new ArrayList<>(List.of(
                 type.kind().getOid(),
                 type.precision(),
-                type.kind() == TypeKind.RECORD ? type.fieldNames().size() : type.scale(),
+                type.getPhysicalType() == PhysicalType.STRUCT
+                        ? type.fieldNames().size()
+                        : type.scale(),
                 type.children().size()));
         type.children().forEach(child -> numbers.addAll(encodeType(child)));
         for (String name : type.fieldNames()) {
@@ -140,7 +142,7 @@ public final class ValueCodec {
         int scale = numbers.next();
         DataType[] children = new DataType[numbers.next()];
         Arrays.setAll(children, _ -> readType(numbers));
-        if (kind != TypeKind.RECORD) {
+        if (kind.physicalType != PhysicalType.STRUCT) {
             return new DataType(kind, precision, scale, List.of(children));
         }
         String[] fieldNames = new String[scale];

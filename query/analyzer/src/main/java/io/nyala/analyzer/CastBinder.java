@@ -114,6 +114,9 @@ final class CastBinder {
         List<Expression> elements = bindExpressions(scope, array.elements()).stream()
                 .map(element -> TypeCoercion.buildExplicitCast(element, type.getElementType()))
                 .toList();
+        if (type.isNested()) {
+            return new Expression.Call("$array", elements, type);
+        }
         return TypeCoercion.buildExplicitCast(FunctionRegistry.buildArray(elements), type);
     }
 

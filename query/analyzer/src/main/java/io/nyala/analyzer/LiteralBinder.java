@@ -21,6 +21,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
+import io.nyala.vector.ValueCodec;
 import java.time.ZoneOffset;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -109,10 +110,13 @@ final class LiteralBinder {
         return requireNonNull(ConstantFolder.evaluateConstant(cast, context));
     }
 
+    /** Nested types have no OID of their own, so a negative hash of the type stands for it. */
     private static TypedText getTypedText(Cast cast) {
         return new TypedText(
                 (String) requireNonNull(((Literal) cast.operand()).value()),
-                cast.type().getOid());
+                cast.type().isNested()
+                        ? ValueCodec.encodeType(cast.type()).hashCode() | Integer.MIN_VALUE
+                        : cast.type().getOid());
     }
 
     private static String qualifyName(String text, ViewMetadata view, AnalysisContext context) {

@@ -10,6 +10,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,9 @@ final class TypeResolver {
 
     /** Ignores a time precision and an interval field range. */
     static DataType resolveType(TypeName name) {
+        if (!name.children().isEmpty()) {
+            return Errors.runAtPosition(name.position(), () -> resolveNestedType(name));
+        }
         DataType baseType = TYPES_BY_NAME.get(name.name());
         if (baseType == null) {
             throw UNSUPPORTED_TYPES.contains(name.name())
@@ -100,6 +104,18 @@ final class TypeResolver {
                 ? baseType
                 : Errors.runAtPosition(name.position(), () -> applyModifiers(baseType, name.modifiers()));
         return name.isArray() && type.kind() != TypeKind.ARRAY ? DataType.ofArray(type) : type;
+    }
+
+    private static DataType resolveNestedType(TypeName name) {
+        List<DataType> children = new ArrayList<>();
+        for (TypeName child : name.children()) {
+            children.add(resolveExactType(child));
+        }
+        return switch (name.name()) {
+            case "struct" -> DataType.ofStruct(name.fieldNames(), children);
+            case "map" -> DataType.ofMap(children.getFirst(), children.getLast());
+            default -> DataType.ofArray(children.getFirst());
+        };
     }
 
     /** Returns the count of fractional second digits that a resolvable name asks for. */
@@ -149,8 +165,7 @@ final class TypeResolver {
     }
 
     static DataType removeModifiers(DataType type) {
-        return type.withChildren(
-                type.children().stream().map(TypeResolver::removeModifiers).toList());
+        return CommonTypes.removeAllModifiers(type);
     }
 
     /** Throws unless values of the type of key can be grouped and sorted. */

@@ -3,6 +3,7 @@ package io.nyala.parser;
 import io.nyala.common.SqlState;
 import io.nyala.parser.Token.Kind;
 import io.nyala.parser.ast.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Parses type names, and maps the keyword spellings to the names in pg_type. */
@@ -13,6 +14,11 @@ final class TypeParser {
     private TypeParser() {}
 
     static TypeName parseType(TokenStream tokens) {
+        if (tokens.isAtSequence("struct", "(")
+                || tokens.isAtSequence("map", "(")
+                || tokens.isAtSequence("array", "(")) {
+            return parseNestedType(tokens);
+        }
         TypeName type = parseElementType(tokens, false);
         boolean isArray = tokens.acceptToken("array");
         while (tokens.acceptToken("[")) {
@@ -23,6 +29,42 @@ final class TypeParser {
             isArray = true;
         }
         return new TypeName(type.name(), type.modifiers(), type.intervalFields(), isArray, type.position());
+    }
+
+    /** Each pair of brackets after a nested type adds a level. After any other type only the first does, as in PostgreSQL. */
+    private static TypeName parseNestedType(TokenStream tokens) {
+        int position = tokens.getPosition();
+        String name = tokens.expectAny("struct", "map", "array");
+        List<String> fieldNames = new ArrayList<>();
+        List<TypeName> children = new ArrayList<>();
+        tokens.enterNesting();
+        tokens.expectTokens("(");
+        if (name.equals("map")) {
+            children.add(parseType(tokens));
+            tokens.expectTokens(",");
+        }
+        do {
+            if (name.equals("struct")) {
+                fieldNames.add(tokens.readLabel());
+            }
+            children.add(parseType(tokens));
+        } while (name.equals("struct") && tokens.acceptToken(","));
+        tokens.expectTokens(")");
+        tokens.leaveNesting();
+        TypeName type = TypeName.ofNested(name, children, fieldNames, position);
+        while (tokens.acceptSequence("[", "]")) {
+            type = TypeName.ofNested("array", List.of(type), List.of(), position);
+            tokens.checkLimit(computeDepth(type), ParserLimits.MAX_NESTING_DEPTH, "levels of nesting");
+        }
+        return type;
+    }
+
+    private static int computeDepth(TypeName type) {
+        int childDepth = 0;
+        for (TypeName child : type.children()) {
+            childDepth = Math.max(childDepth, computeDepth(child));
+        }
+        return childDepth + 1;
     }
 
     /** Whether the next tokens are the type of a typed constant, such as DATE '2026-01-01'. */

@@ -5,6 +5,10 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
+import io.nyala.vector.DataType;
+import io.nyala.vector.Names;
+import io.nyala.vector.PhysicalType;
+import io.nyala.vector.TypeKind;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,8 +33,8 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
 
     /** Whether excludedNames lists name itself. */
     public boolean isListed(String name) {
-        String normalizedName = ColumnMatcher.normalizeName(name);
-        return excludedNames.stream().map(ColumnMatcher::normalizeName).anyMatch(normalizedName::equals);
+        String normalizedName = Names.normalizeName(name);
+        return excludedNames.stream().map(Names::normalizeName).anyMatch(normalizedName::equals);
     }
 
     /** Throws for the first of names that is neither at one of matchedIndexes nor excluded. */
@@ -48,6 +52,32 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
             if (!matchedColumns.contains(column)) {
                 checkUnmatchedName(column.name());
             }
+        }
+    }
+
+    /** Throws for a struct field in source that type lacks, unless its dotted path is excluded. Reports the opposite case. */
+    void checkFields(String path, FileColumn.Supported source, DataType type) {
+        if (source instanceof FileColumn.Repeated list && type.getPhysicalType() == PhysicalType.LIST) {
+            checkFields(path, list.element(), type.getElementType());
+        } else if (source instanceof FileColumn.Struct struct && type.kind() == TypeKind.STRUCT) {
+            for (String name : struct.fieldNames()) {
+                int index = Names.findFieldIndex(type.fieldNames(), name);
+                if (index >= 0) {
+                    checkFields(path + "." + name, struct.selectField(name), type.getChildType(index));
+                } else if (!isExcluded(path + "." + name)) {
+                    throw new NyalaException(
+                                    SqlState.UNDEFINED_COLUMN,
+                                    "field \"%s.%s\" is not in the table, so its values would be lost"
+                                            .formatted(path, name))
+                            .withHint(
+                                    "Add it with ALTER TABLE ... ALTER COLUMN ... TYPE, or leave it out with nyala load --exclude-column, or with the "
+                                            + "option EXCLUDE_COLUMNS of COPY and IMPORT FILES.");
+                }
+            }
+            type.fieldNames().stream()
+                    .filter(name -> Names.findFieldIndex(struct.fieldNames(), name) < 0)
+                    .forEach(name -> warningSink.accept(
+                            "field \"%s.%s\" is missing from a file, and is NULL in its rows".formatted(path, name)));
         }
     }
 

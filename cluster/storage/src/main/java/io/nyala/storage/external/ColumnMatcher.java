@@ -5,18 +5,14 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.StandardCharsets;
+import io.nyala.vector.Names;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -25,28 +21,15 @@ import java.util.stream.IntStream;
  * without underscores, so that deviceId matches device_id.
  */
 public final class ColumnMatcher {
-    static final int MAX_NAME_BYTES = 63;
-    private static final Pattern WHITE_SPACE = Pattern.compile("\\R|\\h");
 
     private ColumnMatcher() {}
-
-    /**
-     * Returns the name of an inferred column: name in lower case, with an underscore for each inner white space
-     * character, and truncated like a SQL identifier.
-     */
-    public static String normalizeName(String name) {
-        CharBuffer characters = CharBuffer.wrap(
-                WHITE_SPACE.matcher(name.strip().toLowerCase(Locale.ROOT)).replaceAll("_"));
-        StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(MAX_NAME_BYTES), true);
-        return characters.flip().toString();
-    }
 
     /** Returns, in the order of columns, the index in names of each column that has a match. */
     public static Map<Column, Integer> matchNames(List<String> names, List<Column> columns) {
         Map<Column, Integer> indexes = new HashMap<>();
         addMatches(names, columns, UnaryOperator.identity(), indexes);
-        addMatches(names, columns, ColumnMatcher::normalizeName, indexes);
-        addMatches(names, columns, name -> normalizeName(name).replace("_", ""), indexes);
+        addMatches(names, columns, Names::normalizeName, indexes);
+        addMatches(names, columns, name -> Names.normalizeName(name).replace("_", ""), indexes);
         Map<Column, Integer> orderedIndexes = new LinkedHashMap<>();
         columns.stream()
                 .filter(indexes::containsKey)
@@ -54,7 +37,7 @@ public final class ColumnMatcher {
         return orderedIndexes;
     }
 
-    /** Throws if nothing matches, if a match is nested, or if coverage does not allow the file's other columns. */
+    /** Throws if nothing matches, if a match is unsupported, or if coverage does not allow the file's other columns. */
     public static Map<Column, FileColumn.Supported> matchColumns(
             FileSchema schema, List<Column> columns, ColumnCoverage coverage) {
         List<String> names = schema.columns().stream().map(FileColumn::name).toList();
@@ -65,6 +48,7 @@ public final class ColumnMatcher {
         if (matches.isEmpty()) {
             throw new NyalaException(SqlState.UNDEFINED_COLUMN, "none of its columns " + names + " is in the table");
         }
+        matches.forEach((column, source) -> coverage.checkFields(column.name(), source, column.type()));
         coverage.checkSchema(schema, new HashSet<>(matches.values()));
         return matches;
     }

@@ -12,6 +12,7 @@ import io.nyala.vector.Int128Vector;
 import io.nyala.vector.Interval;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.Names;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.TypeKind;
 import java.math.BigInteger;
@@ -130,7 +131,7 @@ public final class ValueValidator {
             characterCount = text.codePointCount(0, text.length());
         }
         boolean isTooLong = switch (type.kind()) {
-            case NAME -> length > ColumnMatcher.MAX_NAME_BYTES;
+            case NAME -> length > Names.MAX_NAME_BYTES;
             case INTERNAL_CHAR -> length > 1;
             default -> type.precision() > 0 && characterCount > type.precision();
         };

@@ -8,18 +8,20 @@ import io.nyala.function.Evaluator;
 import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.TextFormat;
 import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.NestedCasts;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.number.Decimals;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.TypeKind;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ final class ColumnConversion {
 
     /** Returns PostgreSQL's assignment cast, which may round. Text is parsed into any type. */
     static UnaryOperator<Vector> compileRounding(DataType source, DataType target, EvaluationContext context) {
+        if (hasEqualShape(source, target)) {
+            return compileNested(source, target, (from, to) -> compileRounding(from, to, context));
+        }
         checkConvertible(source, target);
         if (source.equals(target)) {
             return UnaryOperator.identity();
@@ -41,6 +46,9 @@ final class ColumnConversion {
 
     /** Returns a conversion that throws unless each result equals its input. */
     static UnaryOperator<Vector> compileExact(DataType source, DataType target) {
+        if (hasEqualShape(source, target)) {
+            return compileNested(source, target, ColumnConversion::compileExact);
+        }
         UnaryOperator<Vector> cast = compileRounding(source, target, ExactText.UTC_CONTEXT);
         if (source.equals(target) || isCastExact(source, target)) {
             return cast;
@@ -58,9 +66,21 @@ final class ColumnConversion {
         return values -> convertEachValue(values, source, target);
     }
 
+    private static boolean hasEqualShape(DataType source, DataType target) {
+        return source.kind() == target.kind() && !target.children().isEmpty();
+    }
+
+    private static UnaryOperator<Vector> compileNested(
+            DataType source, DataType target, BiFunction<DataType, DataType, UnaryOperator<Vector>> scalarCompiler) {
+        UnaryOperator<FlatVector> conversion = NestedCasts.bindConversion(source, target, (from, to) -> {
+            UnaryOperator<Vector> scalarConversion = scalarCompiler.apply(from, to);
+            return values -> scalarConversion.apply(values).toFlat();
+        });
+        return values -> conversion.apply(values.toFlat());
+    }
+
     private static void checkConvertible(DataType source, DataType target) {
-        boolean isText = source.equals(DataType.TEXT)
-                || (source.equals(DataType.ofArray(DataType.TEXT)) && target.kind() == TypeKind.ARRAY);
+        boolean isText = source.equals(DataType.TEXT);
         if (!TypeCoercion.canCoerce(source, target, isText ? CoercionContext.EXPLICIT : CoercionContext.ASSIGNMENT)) {
             throw new NyalaException(
                     SqlState.DATATYPE_MISMATCH,
@@ -103,11 +123,6 @@ final class ColumnConversion {
     private static @Nullable Object convertValue(@Nullable Object value, DataType source, DataType target) {
         if (value == null) {
             return null;
-        } else if (value instanceof List<?> elements && target.kind() == TypeKind.ARRAY) {
-            List<Object> results = new ArrayList<>();
-            elements.forEach(
-                    element -> results.add(convertValue(element, source.getElementType(), target.getElementType())));
-            return results;
         }
         String text = value instanceof Boolean
                 ? value.toString()

@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.function.TextFormat;
+import io.nyala.function.text.NestedText;
 import io.nyala.function.text.NumberText;
 import io.nyala.parquet.read.InexactValueException;
 import io.nyala.vector.BytesVector;
@@ -49,6 +50,9 @@ public final class ExactText {
 
     /** Returns the boxed value of text, or throws if type has no value that equals it. */
     public static Object parseValue(DataType type, String text) {
+        if (type.isNested()) {
+            return NestedText.parseValue(type, text, ExactText::parseValue);
+        }
         Object value = TextFormat.parseValue(type, text, UTC_CONTEXT);
         byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
         if (!hasExactSyntax(type, bytes, 0, bytes.length) && !isExact(type, text, value)) {

@@ -27,13 +27,8 @@ import java.util.Set;
 /** Encodes the rows of COPY TO as one Parquet file, in CopyData messages that end anywhere. */
 public final class ParquetCopyWriter {
     /** Parquet has no equivalent of these types, so their text form is written. */
-    private static final Set<TypeKind> TEXT_KINDS = EnumSet.of(
-            TypeKind.JSONB,
-            TypeKind.RECORD,
-            TypeKind.REGCLASS,
-            TypeKind.REGTYPE,
-            TypeKind.REGNAMESPACE,
-            TypeKind.REGPROC);
+    private static final Set<TypeKind> TEXT_KINDS =
+            EnumSet.of(TypeKind.RECORD, TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC);
 
     private static final long MAX_ROW_GROUP_BYTES = 32 << 20;
     private static final int MESSAGE_BYTES = 64 << 10;
@@ -107,12 +102,7 @@ public final class ParquetCopyWriter {
     }
 
     private static DataType getStoredType(DataType type) {
-        if (type.kind() == TypeKind.JSONB) {
-            return DataType.of(TypeKind.JSON);
-        }
-        return TEXT_KINDS.contains((type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind())
-                ? DataType.TEXT
-                : type;
+        return type.containsKind(TEXT_KINDS::contains) ? DataType.TEXT : type;
     }
 
     private final class MessageStream extends OutputStream {

@@ -105,7 +105,7 @@ final class ParquetRowConverter implements AutoCloseable {
     }
 
     private Evaluator bindColumn(Column column, FileColumn.Supported source) {
-        DataType readType = ColumnReader.canRead(source, column.type()) ? column.type() : source.getType();
+        DataType readType = ColumnReader.chooseReadType(source, column.type());
         Column readColumn = new Column(column.id(), column.name(), readType, column.notNull());
         int readerIndex = sources.size();
         UnaryOperator<Vector> conversion;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.nyala.coordinator.format.ValueFormat.ValueWriter;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.TextFormat;
 import io.nyala.function.text.InternalChars;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
@@ -27,9 +29,13 @@ final class BinaryWriter {
 
     static final int JSONB_VERSION = 1;
 
-    private BinaryWriter() {}
+    private final EvaluationContext context;
 
-    static ValueWriter createWriter(DataType type, FlatVector vector) {
+    BinaryWriter(EvaluationContext context) {
+        this.context = context;
+    }
+
+    ValueWriter createWriter(DataType type, FlatVector vector) {
         if (vector instanceof LongVector longs && type.kind() != TypeKind.NUMERIC) {
             return (row, output) -> writeInteger(type.kind(), longs.values()[row], output);
         }
@@ -47,7 +53,7 @@ final class BinaryWriter {
         return (row, output) -> output.writeBytes(vector.data(), vector.starts()[row], vector.lengths()[row]);
     }
 
-    private static void writeValue(DataType type, Object value, OutputBuffer output) {
+    private void writeValue(DataType type, Object value, OutputBuffer output) {
         switch (value) {
             case Boolean flag -> output.writeByte(flag ? 1 : 0);
             case Long number -> writeInteger(type.kind(), number, output);
@@ -62,6 +68,7 @@ final class BinaryWriter {
                 output.writeInt(interval.days());
                 output.writeInt(interval.months());
             }
+            case List<?> _ when type.isNested() -> output.writeText(TextFormat.formatValue(type, value, context));
             case List<?> elements
             when type.kind() == TypeKind.ARRAY -> writeArray(type.getElementType(), elements, output);
             case List<?> fields -> writeRecord(type.children(), fields, output);
@@ -95,7 +102,7 @@ final class BinaryWriter {
         }
     }
 
-    private static void writeArray(DataType elementType, List<?> elements, OutputBuffer output) {
+    private void writeArray(DataType elementType, List<?> elements, OutputBuffer output) {
         output.writeInt(elements.isEmpty() ? 0 : 1);
         output.writeInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0);
         output.writeInt(elementType.getOid());
@@ -106,7 +113,7 @@ final class BinaryWriter {
         elements.forEach(element -> writeSizedValue(elementType, element, output));
     }
 
-    private static void writeRecord(List<DataType> fieldTypes, List<?> fields, OutputBuffer output) {
+    private void writeRecord(List<DataType> fieldTypes, List<?> fields, OutputBuffer output) {
         output.writeInt(fields.size());
         for (int index = 0; index < fields.size(); index++) {
             output.writeInt(fieldTypes.get(index).getOid());
@@ -114,7 +121,7 @@ final class BinaryWriter {
         }
     }
 
-    private static void writeSizedValue(DataType type, @Nullable Object value, OutputBuffer output) {
+    private void writeSizedValue(DataType type, @Nullable Object value, OutputBuffer output) {
         if (value == null) {
             output.writeInt(-1);
             return;

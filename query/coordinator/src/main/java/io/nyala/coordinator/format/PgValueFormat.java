@@ -10,8 +10,8 @@ import java.nio.ByteBuffer;
 public record PgValueFormat(EvaluationContext context) implements ValueFormat {
     @Override
     public ValueWriter createWriter(DataType type, boolean isBinary, FlatVector vector) {
-        return isBinary
-                ? BinaryWriter.createWriter(type, vector)
+        return isBinary && !type.isNested()
+                ? new BinaryWriter(context).createWriter(type, vector)
                 : BinaryWriter.createBytesWriter(TextFormat.formatVector(type, vector, context));
     }
 

@@ -3,6 +3,7 @@ package io.nyala.coordinator.inference;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.CommonTypes;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Column;
 import io.nyala.parquet.footer.FileColumn;
@@ -11,6 +12,7 @@ import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.storage.external.PartitionPath;
 import io.nyala.vector.DataType;
+import io.nyala.vector.Names;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -59,7 +62,8 @@ public final class TableInference {
             throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "the files have no column to load");
         }
         List<Column> columns = new ArrayList<>();
-        columnNames.forEach(name -> columns.add(new Column(columns.size() + 1, name, chooseType(name), false)));
+        columnNames.forEach(
+                name -> columns.add(new Column(columns.size() + 1, name, resolveNullParts(chooseType(name)), false)));
         return columns;
     }
 
@@ -88,12 +92,21 @@ public final class TableInference {
         return type;
     }
 
+    /** A field or element that is NULL in every file becomes text. */
+    private static DataType resolveNullParts(DataType type) {
+        if (type.children().isEmpty()) {
+            return type.equals(DataType.UNKNOWN) ? DataType.TEXT : type;
+        }
+        return type.withChildren(
+                type.children().stream().map(TableInference::resolveNullParts).toList());
+    }
+
     private static boolean isNumber(DataType type) {
         return type.kind().isInteger() || type.kind().isFloatingPoint() || type.kind() == TypeKind.NUMERIC;
     }
 
     private void addDirectory(PartitionPath.Assignment assignment) {
-        String name = ColumnMatcher.normalizeName(assignment.name());
+        String name = Names.normalizeName(assignment.name());
         String text = assignment.text();
         if (!coverage.isListed(name)) {
             directoryNames.add(name);
@@ -122,7 +135,8 @@ public final class TableInference {
                 }
                 columnNames.add(name);
                 if (!column.isAlwaysNull()) {
-                    parquetTypes.merge(name, column.getType(), (left, right) -> findCommonType(name, left, right));
+                    parquetTypes.merge(
+                            name, column.getType(DataType.UNKNOWN), (left, right) -> findCommonType(name, left, right));
                 }
             }
         }
@@ -134,8 +148,7 @@ public final class TableInference {
 
     /** Names that differ only in case keep their spelling. */
     private static List<String> getColumnNames(List<String> fileNames) {
-        List<String> normalized =
-                fileNames.stream().map(ColumnMatcher::normalizeName).toList();
+        List<String> normalized = fileNames.stream().map(Names::normalizeName).toList();
         List<String> names = new ArrayList<>();
         for (int index = 0; index < fileNames.size(); index++) {
             String name = Collections.frequency(normalized, normalized.get(index)) > 1
@@ -150,8 +163,13 @@ public final class TableInference {
     }
 
     private static DataType findCommonType(String name, DataType left, DataType right) {
-        if (left.equals(right)) {
+        if (left.equals(right) || right.equals(DataType.UNKNOWN)) {
             return left;
+        } else if (left.equals(DataType.UNKNOWN)) {
+            return right;
+        } else if (left.kind() == right.kind() && !left.children().isEmpty()) {
+            return Objects.requireNonNull(
+                    CommonTypes.mergeChildren(left, right, (first, second) -> findCommonType(name, first, second)));
         } else if (left.kind().isFloatingPoint() || right.kind().isFloatingPoint()) {
             // An integer and a real have only double precision in common without rounding.
             left = left.kind().isFloatingPoint() ? DataType.DOUBLE : left;

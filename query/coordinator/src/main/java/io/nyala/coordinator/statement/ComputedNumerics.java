@@ -9,7 +9,6 @@ import io.nyala.parser.ast.SqlExpression;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,8 +50,10 @@ final class ComputedNumerics {
     }
 
     private static DataType removeNumericModifiers(DataType type) {
-        if (type.kind() == TypeKind.ARRAY) {
-            return DataType.ofArray(removeNumericModifiers(type.getElementType()));
+        if (!type.children().isEmpty()) {
+            return type.withChildren(type.children().stream()
+                    .map(ComputedNumerics::removeNumericModifiers)
+                    .toList());
         }
         return type.isFixedNumeric() ? DataType.NUMERIC : type;
     }

@@ -2,6 +2,7 @@ package io.nyala.execution.compile;
 
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.operator.ExpandOperator;
+import io.nyala.execution.operator.ListUnnestOperator;
 import io.nyala.execution.operator.ProjectOperator;
 import io.nyala.execution.operator.SelectOperator;
 import io.nyala.execution.operator.SharedLimit;
@@ -58,7 +59,9 @@ final class StreamingCompiler {
         outputs.addAll(allOutputs.subList(node.input().getOutputColumns().size(), allOutputs.size()));
         EvaluationContext context = compiler.environment.evaluationContext();
         RowStream stream = input.addOperator(
-                () -> new UnnestOperator(node, input.columns(), passedColumns, context),
+                () -> ListUnnestOperator.supportsNode(node)
+                        ? new ListUnnestOperator(node, input.columns(), passedColumns, context)
+                        : new UnnestOperator(node, input.columns(), passedColumns, context),
                 compiler.getStatistics(node),
                 outputs);
         return compiler.parallelizeStream(stream, demand);

@@ -23,6 +23,7 @@ import io.nyala.vector.TypeKind;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a cast to a primitive loop, or to ValueCasts if it has none. */
@@ -34,6 +35,16 @@ public final class CastKernels {
     public static ScalarKernel bindCast(Cast cast, EvaluationContext context) {
         DataType source = cast.operand().type();
         DataType target = cast.type();
+        if (!target.children().isEmpty() && CastRules.convertsChildren(source, target)) {
+            UnaryOperator<FlatVector> conversion = NestedCasts.bindConversion(source, target, (from, to) -> {
+                ScalarKernel kernel =
+                        bindCast(new Cast(new Expression.Column(0, "element", from), to, cast.isExplicit()), context);
+                return CastRules.isRelabeling(from, to)
+                        ? UnaryOperator.identity()
+                        : values -> kernel.evaluateRows(new FlatVector[] {values}, values.size());
+            });
+            return (arguments, rowCount) -> conversion.apply(Vectors.truncateVector(arguments[0], rowCount));
+        }
         ScalarKernel boxedKernel = new RowKernel(
                 new CallSite("cast", List.of(cast.operand()), target, context),
                 true,

@@ -3,6 +3,7 @@ package io.nyala.function.cast;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.number.Decimals;
 import io.nyala.vector.DataType;
+import io.nyala.vector.Names;
 import io.nyala.vector.TypeKind;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,17 +17,49 @@ public final class CastRules {
     private CastRules() {}
 
     public static boolean canCoerce(DataType source, DataType target, CoercionContext context) {
-        if (source.kind() == target.kind()) {
-            boolean canCoerceChildren =
-                    source.children().size() == target.children().size();
-            for (int index = 0; canCoerceChildren && index < source.children().size(); index++) {
-                canCoerceChildren = canCoerce(
-                        source.children().get(index), target.children().get(index), context);
-            }
-            return canCoerceChildren;
+        if (convertsChildren(source, target)) {
+            return canCoerceChildren(source, target, context);
+        } else if ((source.kind().isJson() && target.isNested())
+                || (source.isNested() && target.kind().isJson())) {
+            return context != CoercionContext.IMPLICIT;
         }
         CoercionContext requiredContext = findRequiredContext(source.kind(), target.kind());
         return requiredContext != null && requiredContext.compareTo(context) <= 0;
+    }
+
+    /** Whether a cast converts each element or field, if the types have any. */
+    public static boolean convertsChildren(DataType source, DataType target) {
+        return source.kind() == target.kind() || (source.kind() == TypeKind.RECORD && target.kind() == TypeKind.STRUCT);
+    }
+
+    /** Returns the child of source that becomes the child of target at targetIndex, or -1 if that field is NULL. */
+    static int findSourceIndex(DataType source, DataType target, int targetIndex) {
+        return source.kind() == TypeKind.STRUCT && target.kind() == TypeKind.STRUCT
+                ? Names.findFieldIndex(source.fieldNames(), target.getFieldName(targetIndex))
+                : targetIndex;
+    }
+
+    /** Only an explicit cast may drop fields of a struct. An assignment parses text fields, which untyped constants become. */
+    private static boolean canCoerceChildren(DataType source, DataType target, CoercionContext context) {
+        if (source.kind() != TypeKind.STRUCT
+                && source.children().size() != target.children().size()) {
+            return false;
+        }
+        int matchCount = 0;
+        for (int index = 0; index < target.children().size(); index++) {
+            int sourceIndex = findSourceIndex(source, target, index);
+            if (sourceIndex >= 0) {
+                DataType child = source.children().get(sourceIndex);
+                boolean isParsed = target.kind() == TypeKind.STRUCT
+                        && child.equals(DataType.TEXT)
+                        && context == CoercionContext.ASSIGNMENT;
+                if (!canCoerce(child, target.children().get(index), isParsed ? CoercionContext.EXPLICIT : context)) {
+                    return false;
+                }
+                matchCount++;
+            }
+        }
+        return matchCount == source.children().size() || (matchCount > 0 && context == CoercionContext.EXPLICIT);
     }
 
     /** Whether the cast leaves every vector unchanged. */
@@ -82,6 +115,9 @@ public final class CastRules {
     /** Whether the cast converts between an object's name and its identifier. */
     public static boolean requiresCoordinator(DataType source, DataType target) {
         boolean isFromText = source.kind().isCharacter() || source.kind() == TypeKind.UNKNOWN;
+        if (source.isNested() || target.isNested()) {
+            return containsObjectName(source) || containsObjectName(target);
+        }
         if (!source.children().isEmpty()
                 && source.children().size() == target.children().size()) {
             return IntStream.range(0, source.children().size())

@@ -45,10 +45,7 @@ public final class Coercions {
                     "cannot cast type " + CommonTypes.removeModifiers(source) + " to "
                             + CommonTypes.removeModifiers(target));
         }
-        DataType targetElement = target.kind() == TypeKind.ARRAY ? target.getElementType() : target;
-        boolean truncatesText = context == CoercionContext.EXPLICIT
-                && targetElement.kind().isCharacter()
-                && targetElement.precision() > 0;
+        boolean truncatesText = context == CoercionContext.EXPLICIT && limitsTextLength(target);
         if (expression instanceof Literal literal) {
             Object value = literal.value();
             if (value == null) {
@@ -154,10 +151,16 @@ public final class Coercions {
                             : literal.type(),
                     target);
         }
-        TypeKind kind = (target.kind() == TypeKind.ARRAY ? target.getElementType() : target).kind();
-        if (TypeCategory.of(kind) == TypeCategory.DATETIME) {
-            return kind != TypeKind.TIMESTAMPTZ && !DateTimeParser.refersToCurrentTime(text);
+        return !target.containsKind(kind -> kind == TypeKind.TIMESTAMPTZ
+                || TypeCategory.isObjectName(kind)
+                || (TypeCategory.of(kind) == TypeCategory.DATETIME && DateTimeParser.refersToCurrentTime(text)));
+    }
+
+    private static boolean limitsTextLength(DataType type) {
+        boolean isFound = type.kind().isCharacter() && type.precision() > 0;
+        for (DataType child : type.children()) {
+            isFound |= limitsTextLength(child);
         }
-        return !TypeCategory.isObjectName(kind);
+        return isFound;
     }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the type in which several values are combined or compared. */
@@ -84,8 +85,10 @@ public final class CommonTypes {
         if (left.kind() == TypeKind.UNKNOWN) {
             return right;
         }
-        if (left.kind() == right.kind() && !left.children().isEmpty()) {
-            return mergeChildren(left, right);
+        if (left.kind() == TypeKind.RECORD && right.kind() == TypeKind.STRUCT) {
+            return mergeChildren(/* left= */ right, /* right= */ left, CommonTypes::mergeTypes);
+        } else if (CastRules.convertsChildren(right, left) && !left.children().isEmpty()) {
+            return mergeChildren(left, right, CommonTypes::mergeTypes);
         }
         DataType leftBase = removeModifiers(left);
         DataType rightBase = removeModifiers(right);
@@ -105,12 +108,18 @@ public final class CommonTypes {
         return type.precision() == 0 ? type : DataType.of(type.kind());
     }
 
-    /** Returns the array type of elementType. Throws 0A000 for an array of arrays. */
+    /** Returns the array type of elementType, after rejectSecondDimension. */
     public static DataType getArrayType(DataType elementType) {
-        if (elementType.kind() == TypeKind.ARRAY) {
-            throw new NyalaException(FEATURE_NOT_SUPPORTED, "multidimensional arrays are not supported");
-        }
+        rejectSecondDimension(elementType);
         return DataType.ofArray(elementType);
+    }
+
+    /** Throws 0A000 where PostgreSQL would build a multidimensional array, which does not behave like an array of arrays. */
+    public static void rejectSecondDimension(DataType elementType) {
+        if (elementType.kind() == TypeKind.ARRAY && !elementType.isNested()) {
+            throw new NyalaException(FEATURE_NOT_SUPPORTED, "multidimensional arrays are not supported")
+                    .withHint("For an array of arrays, cast ARRAY[...] or JSON text to array(" + elementType + ").");
+        }
     }
 
     private static DataType preserveScales(DataType widestType, List<? extends Expression> expressions) {
@@ -131,25 +140,45 @@ public final class CommonTypes {
         }
         List<DataType> children = new ArrayList<>();
         for (DataType child : type.children()) {
-            children.add(preserveScale(child, source.children().get(children.size())));
+            int sourceIndex = CastRules.findSourceIndex(source, type, children.size());
+            children.add(
+                    sourceIndex < 0
+                            ? child
+                            : preserveScale(child, source.children().get(sourceIndex)));
         }
         return type.withChildren(children);
     }
 
-    private static @Nullable DataType mergeChildren(DataType left, DataType right) {
-        if (left.children().size() != right.children().size()) {
+    /** Merges elements or fields with merger. The fields of two structs are matched by name, and the result has them all. */
+    public static @Nullable DataType mergeChildren(
+            DataType left, DataType right, BiFunction<DataType, DataType, @Nullable DataType> merger) {
+        boolean areStructs = left.kind() == TypeKind.STRUCT && right.kind() == TypeKind.STRUCT;
+        if (!areStructs && left.children().size() != right.children().size()) {
             return null;
         }
-        List<DataType> children = new ArrayList<>();
-        for (int index = 0; index < left.children().size(); index++) {
+        List<DataType> children = new ArrayList<>(left.children());
+        List<String> fieldNames = new ArrayList<>(left.fieldNames());
+        for (int index = 0; index < right.children().size(); index++) {
+            int leftIndex = CastRules.findSourceIndex(left, right, index);
+            if (leftIndex < 0) {
+                children.add(right.children().get(index));
+                fieldNames.add(right.getFieldName(index));
+                continue;
+            }
             DataType child =
-                    mergeTypes(left.children().get(index), right.children().get(index));
+                    merger.apply(children.get(leftIndex), right.children().get(index));
             if (child == null) {
                 return null;
             }
-            children.add(child);
+            children.set(leftIndex, child);
         }
-        return left.withChildren(children);
+        return areStructs ? DataType.ofStruct(fieldNames, children) : left.withChildren(children);
+    }
+
+    /** Also removes the modifiers of elements and fields. */
+    public static DataType removeAllModifiers(DataType type) {
+        return type.withChildren(
+                type.children().stream().map(CommonTypes::removeAllModifiers).toList());
     }
 
     /** Chooses modifiers that neither round nor truncate an UNKNOWN expression, and are no wider than literals need. */
@@ -163,9 +192,7 @@ public final class CommonTypes {
                 DataType type = Coercions.getNumericType(expression);
                 fittedType = fittedType == null ? type : Decimals.getCommonType(fittedType, type);
             } else if (expression.type().kind() == TypeKind.UNKNOWN) {
-                return commonType.kind() == TypeKind.ARRAY
-                        ? DataType.ofArray(removeModifiers(commonType.getElementType()))
-                        : removeModifiers(commonType);
+                return commonType.children().isEmpty() ? removeModifiers(commonType) : removeAllModifiers(commonType);
             }
         }
         return fittedType == null ? commonType : fittedType;

@@ -51,7 +51,9 @@ public final class ValueCasts {
             }
             return applyLength(text, target, truncatesText);
         }
-        if (source.kind().isCharacter() || source.kind() == TypeKind.UNKNOWN) {
+        boolean isJsonConversion = (source.kind().isJson() && target.isNested())
+                || (source.isNested() && target.kind().isJson());
+        if (source.kind().isCharacter() || source.kind() == TypeKind.UNKNOWN || isJsonConversion) {
             return ValueText.parseValue(target, ValueText.formatValue(source, value, context), truncatesText, context);
         }
         if (source.kind().isJson()) {
@@ -70,7 +72,7 @@ public final class ValueCasts {
             case INTERVAL -> new Interval(0, 0, (Long) value);
             case INTERNAL_CHAR -> castToInternalChar((Long) value);
             case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> castToOid((Long) value, source.kind());
-            case ARRAY, RECORD -> castElements((List<?>) value, source, target, truncatesText, context);
+            case ARRAY, RECORD, STRUCT, MAP -> castElements((List<?>) value, source, target, truncatesText, context);
             default -> throw new IllegalArgumentException("no cast from " + source + " to " + target);
         };
     }
@@ -166,15 +168,17 @@ public final class ValueCasts {
     private static List<Object> castElements(
             List<?> values, DataType source, DataType target, boolean truncatesText, EvaluationContext context) {
         List<Object> result = new ArrayList<>(values.size());
-        for (Object value : values) {
-            int childIndex = source.kind() == TypeKind.ARRAY ? 0 : result.size();
+        int count = target.kind() == TypeKind.STRUCT ? target.children().size() : values.size();
+        for (int index = 0; index < count; index++) {
+            int sourceIndex = CastRules.findSourceIndex(source, target, index);
+            Object value = sourceIndex < 0 ? null : values.get(sourceIndex);
             result.add(
                     value == null
                             ? null
                             : castValue(
                                     value,
-                                    source.children().get(childIndex),
-                                    target.children().get(childIndex),
+                                    source.getChildType(sourceIndex),
+                                    target.getChildType(index),
                                     truncatesText,
                                     context));
         }

@@ -55,6 +55,10 @@ public final class OverloadResolver {
     /** Coerces arguments to the parameters of overload and builds the call. */
     public static Expression buildCall(Overload overload, List<Expression> arguments) {
         DataType elementType = requireNonNull(findElementType(overload, arguments));
+        if (overload.result().form() == TypePattern.Form.ARRAY
+                && arguments.stream().noneMatch(argument -> argument.type().isNested())) {
+            CommonTypes.rejectSecondDimension(elementType);
+        }
         List<Expression> coercedArguments = new ArrayList<>(arguments.size());
         for (int index = 0; index < arguments.size(); index++) {
             coercedArguments.add(coerceArgument(arguments.get(index), overload.getParameter(index), elementType));
@@ -73,7 +77,7 @@ public final class OverloadResolver {
                         ? argument
                         : Coercions.coerceToKind(argument, parameter.type(), CoercionContext.IMPLICIT);
             case UNRESOLVED -> argument;
-            case ANY, NON_ARRAY -> Coercions.resolveUnknown(argument);
+            case ANY, NON_ARRAY, MAP -> Coercions.resolveUnknown(argument);
             case ELEMENT, ARRAY ->
                 Coercions.coerceExpression(
                         argument, instantiatePattern(parameter, elementType), CoercionContext.IMPLICIT);
@@ -83,7 +87,7 @@ public final class OverloadResolver {
     private static DataType instantiatePattern(TypePattern pattern, DataType elementType) {
         return switch (pattern.form()) {
             case ELEMENT -> elementType;
-            case ARRAY -> CommonTypes.getArrayType(elementType);
+            case ARRAY -> DataType.ofArray(elementType);
             default -> pattern.type();
         };
     }
@@ -104,10 +108,12 @@ public final class OverloadResolver {
     private static @Nullable DataType findElementType(Overload overload, List<Expression> arguments) {
         List<Expression> elements = new ArrayList<>();
         boolean hasArrayParameter = false;
+        boolean hasNestedArgument = false;
         for (int index = 0; index < arguments.size(); index++) {
             Expression argument = arguments.get(index);
             TypePattern.Form form = overload.getParameter(index).form();
             hasArrayParameter |= form == TypePattern.Form.ARRAY;
+            hasNestedArgument |= argument.type().isNested();
             if (form == TypePattern.Form.ELEMENT) {
                 elements.add(argument);
             } else if (form == TypePattern.Form.ARRAY && !isUnknown(argument.type())) {
@@ -115,7 +121,7 @@ public final class OverloadResolver {
             }
         }
         DataType type = CommonTypes.findCommonType(elements);
-        return type != null && hasArrayParameter && type.kind() == TypeKind.ARRAY ? null : type;
+        return type != null && hasArrayParameter && !hasNestedArgument && type.kind() == TypeKind.ARRAY ? null : type;
     }
 
     /** An UNKNOWN operand is first assumed to have the type of the other operand. */

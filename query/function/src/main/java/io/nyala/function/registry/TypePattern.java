@@ -22,15 +22,18 @@ public record TypePattern(Form form, DataType type) {
         /** T: all ELEMENT arguments and the elements of all ARRAY arguments are coerced to one type. */
         ELEMENT,
         /** T[]. */
-        ARRAY
+        ARRAY,
+        /** Any map, without coercion. */
+        MAP
     }
 
-    /** Parses a name from pg_type with an optional "[]", or one of any, anynonarray, anycomparable, T and T[]. */
+    /** Parses a name from pg_type with an optional "[]", or one of any, anynonarray, anycomparable, anymap, T and T[]. */
     public static TypePattern parsePattern(String text) {
         return switch (text) {
             case "any" -> new TypePattern(Form.ANY, DataType.UNKNOWN);
             case "anynonarray" -> new TypePattern(Form.NON_ARRAY, DataType.UNKNOWN);
             case "anycomparable" -> new TypePattern(Form.UNRESOLVED, DataType.UNKNOWN);
+            case "anymap" -> new TypePattern(Form.MAP, DataType.UNKNOWN);
             case "T" -> new TypePattern(Form.ELEMENT, DataType.UNKNOWN);
             case "T[]" -> new TypePattern(Form.ARRAY, DataType.UNKNOWN);
             default -> new TypePattern(Form.EXACT, parseType(text));
@@ -44,6 +47,7 @@ public record TypePattern(Form form, DataType type) {
             case ANY, UNRESOLVED, ELEMENT -> true;
             case NON_ARRAY -> argumentType.kind() != TypeKind.ARRAY;
             case ARRAY -> argumentType.kind() == TypeKind.ARRAY;
+            case MAP -> argumentType.kind() == TypeKind.MAP;
         };
     }
 
@@ -52,7 +56,7 @@ public record TypePattern(Form form, DataType type) {
     }
 
     boolean acceptsType(DataType argumentType) {
-        return argumentType.kind() == TypeKind.UNKNOWN
+        return (argumentType.kind() == TypeKind.UNKNOWN && form != Form.MAP)
                 || matchesType(argumentType)
                 || (form == Form.EXACT && CastRules.canCoerce(argumentType, type, CoercionContext.IMPLICIT));
     }

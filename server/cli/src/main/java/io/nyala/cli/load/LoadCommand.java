@@ -12,6 +12,7 @@ import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.storage.external.PartitionPath;
 import io.nyala.storage.external.UploadStream;
+import io.nyala.vector.Names;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -187,7 +188,7 @@ public final class LoadCommand implements Callable<Integer> {
                 .collect(Collectors.joining(", "));
         String key = (partitionKey.isEmpty()
                         ? inference.getPartitionKey().stream()
-                        : partitionKey.stream().map(ColumnMatcher::normalizeName))
+                        : partitionKey.stream().map(Names::normalizeName))
                 .map(SqlQuoting::quoteIdentifier)
                 .collect(Collectors.joining(", "));
         return "CREATE TABLE " + sqlName + " (" + columns + ")"

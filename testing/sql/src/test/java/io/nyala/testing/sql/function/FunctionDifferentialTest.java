@@ -290,6 +290,7 @@ class FunctionDifferentialTest {
         }
         return parameters.stream()
                 .map(parameter -> switch (parameter.form()) {
+                    case MAP -> throw new IllegalArgumentException("PostgreSQL has no map type");
                     case ELEMENT, UNRESOLVED -> elementType;
                     case ARRAY -> elementType + "[]";
                     case ANY, NON_ARRAY -> chooseOne(SampleValues.TYPES);
