@@ -149,6 +149,17 @@ public final class StatementContext {
         return outcome.get();
     }
 
+    /** Makes the next planFenced take a new snapshot. Throws under REPEATABLE READ, which has only one. */
+    public void discardScope() {
+        if (getTransaction().getPinnedSnapshot() != null) {
+            throw new NyalaException(
+                            SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+                    .withHint("The transaction might succeed if retried.");
+        }
+        session.getCatalogCalls().beginStatement();
+        scope = null;
+    }
+
     /** Applies planner to the local snapshot, for a statement whose result does not depend on the metadata. */
     public <T> T planUnfenced(Function<Scope, T> planner) {
         return tryPlanning(session.getServices().metadata().getSnapshot(), planner)

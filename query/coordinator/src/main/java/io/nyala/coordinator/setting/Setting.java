@@ -59,7 +59,7 @@ public enum Setting {
             TEXT,
             "Labels writes. A transaction that repeats a table's label commits nothing and sends a notice."),
     STATEMENT_TIMEOUT("statement_timeout", "0", DURATION, "Cancels a statement that runs longer. 0 means no timeout."),
-    LOCK_TIMEOUT("lock_timeout", "0", DURATION, "Has no effect, because statements take no locks."),
+    LOCK_TIMEOUT("lock_timeout", "0", DURATION, "How long DELETE, UPDATE and MERGE wait for a lock; 0 is no limit."),
     WORK_MEM("work_mem", "4MB", TEXT, "Has no effect. The worker's query-memory limits a query."),
     JIT("jit", "off", BOOLEAN, "Has no effect, because no code is generated."),
     ROW_SECURITY("row_security", "on", BOOLEAN, "Has no effect, because there are no row policies."),

@@ -7,6 +7,7 @@ import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.modification.Modification;
 import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.FileLocker;
 import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.Scope;
 import io.nyala.coordinator.session.StatementContext;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** DELETE, UPDATE and MERGE. If another commit replaces a file before it is locked, the statement starts again. */
 final class ModifyRowsCommand implements Explainable {
+    /** After this many restarts the statement locks the whole table, so that a series of other commits cannot starve it. */
+    private static final int MAX_UNLOCKED_RESTART_COUNT = 2;
 
     /** @param modification null if the statement is only being described */
     private record Planned(
@@ -73,9 +76,20 @@ final class ModifyRowsCommand implements Explainable {
         context.checkWritable(statement.command());
         Modification modification = getFirstModification(context);
         try {
-            if (!modification.tryApply(isProfiled)) {
-                throw new NyalaException(
-                        SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+            for (int restartCount = 0; !modification.tryApply(isProfiled); restartCount++) {
+                modification.close();
+                context.discardScope();
+                if (restartCount == MAX_UNLOCKED_RESTART_COUNT) {
+                    new FileLocker(context).lockTable(modification.getTableId());
+                }
+                Planned replanned = context.planFenced(scope -> planStatement(context, scope));
+                if (!ResultColumn.getTypes(replanned.columns())
+                        .equals(ResultColumn.getTypes(getPlanned(context).columns()))) {
+                    throw new NyalaException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access due to a concurrent change of the columns of RETURNING");
+                }
+                modification = Objects.requireNonNull(replanned.modification());
             }
             return modification;
         } catch (RuntimeException | Error e) {
