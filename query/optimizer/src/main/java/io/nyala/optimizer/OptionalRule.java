@@ -31,6 +31,7 @@ public enum OptionalRule {
     REPLICATE_SCANS,
     BROADCAST_JOINS,
     GATHER_SMALL_INPUTS,
+    DISTRIBUTE_SORTS,
     /** If disabled, the rules that depend on estimates apply wherever they are valid, so small test data reaches them. */
     CHECK_BENEFITS
 }

@@ -329,8 +329,16 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Reads, in any order, the rows that fragment fragmentId sends to this node. Columns correspond by position. */
-    record RemoteSource(int fragmentId, List<Column> outputs) implements PlanNode {
+    /**
+     * Reads the rows that fragment fragmentId sends to this node. Columns correspond by position.
+     *
+     * @param mergeKeys empty for any order; otherwise the order of each sender's rows, in which the coordinator merges them
+     */
+    record RemoteSource(int fragmentId, List<Column> outputs, List<SortKey> mergeKeys) implements PlanNode {
+        public RemoteSource(int fragmentId, List<Column> outputs) {
+            this(fragmentId, outputs, List.of());
+        }
+
         @Override
         public List<Column> getOutputColumns() {
             return outputs;

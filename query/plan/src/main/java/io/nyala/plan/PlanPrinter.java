@@ -114,7 +114,10 @@ public final class PlanPrinter {
             case PlanNode.TableWrite write -> "Write [" + String.join(", ", write.columnNames()) + "]";
             case PlanNode.SharedScan scan ->
                 "Shared Scan of fragment " + scan.sharedId() + formatColumns(scan.outputs());
-            case PlanNode.RemoteSource source -> "Receive from fragment " + source.fragmentId();
+            case PlanNode.RemoteSource source ->
+                source.mergeKeys().isEmpty()
+                        ? "Receive from fragment " + source.fragmentId()
+                        : "Merge from fragment " + source.fragmentId() + " by " + formatSortKeys(source.mergeKeys());
         };
     }
 

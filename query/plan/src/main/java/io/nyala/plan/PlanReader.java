@@ -66,6 +66,7 @@ final class PlanReader extends ExpressionReader {
                         readColumn());
             case SHARED_SCAN -> new PlanNode.SharedScan(input.readUInt32(), readColumns(), readList(input::readUInt32));
             case REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns());
+            case MERGING_REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns(), readSortKeys());
         };
     }
 

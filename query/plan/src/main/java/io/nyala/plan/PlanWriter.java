@@ -80,9 +80,12 @@ final class PlanWriter extends ExpressionWriter {
                 writeColumns(scan.outputs());
             }
             case PlanNode.RemoteSource source -> {
-                writeEnum(NodeTag.REMOTE_SOURCE);
+                writeEnum(source.mergeKeys().isEmpty() ? NodeTag.REMOTE_SOURCE : NodeTag.MERGING_REMOTE_SOURCE);
                 output.writeUInt32NoTag(source.fragmentId());
                 writeColumns(source.outputs());
+                if (!source.mergeKeys().isEmpty()) {
+                    writeSortKeys(source.mergeKeys());
+                }
             }
             case PlanNode.SharedScan scan -> {
                 writeEnum(NodeTag.SHARED_SCAN);

@@ -23,7 +23,8 @@ final class WireTags {
         WORK_TABLE_SCAN,
         TABLE_WRITE,
         REMOTE_SOURCE,
-        SHARED_SCAN
+        SHARED_SCAN,
+        MERGING_REMOTE_SOURCE
     }
 
     enum ExpressionTag {

@@ -44,6 +44,7 @@ final class WorkerMetrics {
                 "nyala_spool_bytes",
                 "Disk space of spooled results and COPY input",
                 coordinator.getQueryRunner().getSpools().getDiskBytes());
+        metrics.addGauge("nyala_spill_bytes", "Disk space of spill files", engine.getSpillFileBytes());
         metrics.addGauge("nyala_query_memory_limit_bytes", "The setting query-memory", engine.getMemoryLimitBytes());
     }
 

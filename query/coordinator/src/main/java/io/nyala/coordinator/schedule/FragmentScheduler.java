@@ -84,10 +84,15 @@ public final class FragmentScheduler {
     private Schedule placeFragments() {
         List<List<Participant>> nodesByFragmentId = new ArrayList<>();
         Map<Integer, Integer> consumerIds = new HashMap<>();
+        Set<Integer> mergedIds = new HashSet<>();
         Map<Integer, Long> bytesByHashGroup = new HashMap<>();
         for (Fragment fragment : fragments) {
-            PlanTraversal.findNodes(fragment.root(), RemoteSource.class)
-                    .forEach(source -> consumerIds.put(source.fragmentId(), fragment.id()));
+            for (RemoteSource source : PlanTraversal.findNodes(fragment.root(), RemoteSource.class)) {
+                consumerIds.put(source.fragmentId(), fragment.id());
+                if (!source.mergeKeys().isEmpty()) {
+                    mergedIds.add(source.fragmentId());
+                }
+            }
             if (fragment.placement() == Fragment.Placement.HASH) {
                 bytesByHashGroup.merge(fragment.hashGroup(), fragment.estimatedInputBytes(), Math::max);
             }
@@ -111,7 +116,9 @@ public final class FragmentScheduler {
         }
         Set<Integer> replaceableIds = new HashSet<>();
         consumerIds.forEach((fragmentId, consumerId) -> {
+            // The outputs of several backup scans do not form one sorted stream.
             if (input.allowsBackups()
+                    && !mergedIds.contains(fragmentId)
                     && isReplaceable(
                             fragments.get(fragmentId),
                             nodesByFragmentId.get(consumerId).size())) {

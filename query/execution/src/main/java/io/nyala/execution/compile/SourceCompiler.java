@@ -3,6 +3,7 @@ package io.nyala.execution.compile;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.exchange.ExchangeInput;
 import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.execution.exchange.MergingInput;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.filter.RuntimeFilter;
 import io.nyala.execution.operator.SelectOperator;
@@ -118,6 +119,9 @@ final class SourceCompiler {
         ExchangeSource exchange = Objects.requireNonNull(
                 compiler.environment.assignment().sources().get(node.fragmentId()),
                 "a RemoteSource has no ExchangeSource");
-        return compiler.openStream(new ExchangeInput(exchange), compiler.createContext(node), node.outputs());
+        NodeContext context = compiler.createContext(node);
+        SourceFactory input =
+                node.mergeKeys().isEmpty() ? new ExchangeInput(exchange) : new MergingInput(exchange, node, context);
+        return compiler.openStream(input, context, node.outputs());
     }
 }

@@ -6,8 +6,10 @@ import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.execution.sort.SortedMerge;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import java.util.List;
@@ -15,10 +17,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** The last sink of a fragment. It coalesces small batches, and broadcasts them or partitions them by hash. */
 public final class ExchangeOutput implements SinkFactory {
+    /** A merge holds several decoded batches of every sender, so sorted batches take only this part of the window. */
+    private static final int SORTED_BATCHES_PER_WINDOW = 8;
+
     private final ExchangeSink exchange;
     private final List<DataType> types;
     private final int[] hashIndexes;
     private final boolean isPartitioned;
+    private final boolean isSorted;
     private final NodeContext context;
 
     /** Receives batches of the output columns of fragment's root. */
@@ -28,6 +34,8 @@ public final class ExchangeOutput implements SinkFactory {
         this.context = context;
         this.types = Columns.getTypes(columns);
         this.isPartitioned = fragment.output() == Fragment.Output.HASH;
+        this.isSorted = fragment.output() == Fragment.Output.BROADCAST
+                && (fragment.root() instanceof PlanNode.Sort || fragment.root() instanceof PlanNode.TopN);
         this.hashIndexes = Columns.getIndexes(columns, isPartitioned ? fragment.hashColumns() : List.of());
     }
 
@@ -73,6 +81,13 @@ public final class ExchangeOutput implements SinkFactory {
 
         if (isPartitioned) {
             exchange.sendBatch(receiverIndex, batch);
+        } else if (isSorted) {
+            int sliceRowCount =
+                    SortedMerge.getInputRowCount(batch, exchange.getWindowBytes() / SORTED_BATCHES_PER_WINDOW);
+            for (int firstRow = 0; firstRow < batch.rowCount(); firstRow += sliceRowCount) {
+                exchange.broadcastBatch(
+                        batch.sliceRows(firstRow, Math.min(sliceRowCount, batch.rowCount() - firstRow)));
+            }
         } else {
             exchange.broadcastBatch(batch);
         }

@@ -8,6 +8,11 @@ public interface ExchangeSink {
     /** Returns the number of receiving nodes. */
     int getReceiverCount();
 
+    /** Returns how many bytes of this output a receiver buffers. */
+    default long getWindowBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Always accepts batch. The caller produces no more input until getWritableFuture completes. */
     void sendBatch(int receiverIndex, Batch batch);
 

@@ -1,7 +1,6 @@
 package io.nyala.execution.sort;
 
 import io.nyala.execution.buffer.BatchSplitter;
-import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
@@ -111,9 +110,8 @@ public final class ExternalSorter implements AutoCloseable {
 
     /** Adds rows[0..rowCount) of batch to run in small batches, because the merge holds some of each run. */
     private void appendRows(Batch batch, int[] rows, int rowCount, SpillableRows run) {
-        long rowBytes = 1 + Batches.getFlatBytes(batch) / Math.max(1, batch.rowCount());
-        int batchRowCount = Math.clamp(
-                SpillableRows.getChunkBytes(context) / BATCHES_PER_CHUNK / rowBytes, 1, Batch.TARGET_ROW_COUNT);
+        int batchRowCount =
+                SortedMerge.getInputRowCount(batch, SpillableRows.getChunkBytes(context) / BATCHES_PER_CHUNK);
         for (int first = 0; first < rowCount; first += batchRowCount) {
             int[] batchRows = Arrays.copyOfRange(rows, first, Math.min(rowCount, first + batchRowCount));
             BatchSplitter.splitBatch(batch.gatherRows(batchRows, batchRows.length))

@@ -54,8 +54,14 @@ public final class SortedMerge implements Source {
     }
 
     /** Estimates the heap bytes that the merge holds for an input whose batches take batchBytes. */
-    static long getInputBytes(long batchBytes, NodeContext context) {
+    public static long getInputBytes(long batchBytes, NodeContext context) {
         return batchBytes * (2 + (long) COPIES_PER_STEP * getParallelStepCount(context));
+    }
+
+    /** Returns how many rows like those of batch make an input batch of batchBytes. */
+    public static int getInputRowCount(Batch batch, long batchBytes) {
+        long rowBytes = 1 + Batches.getFlatBytes(batch) / Math.max(1, batch.rowCount());
+        return Math.clamp(batchBytes / rowBytes, 1, Batch.TARGET_ROW_COUNT);
     }
 
     @Override

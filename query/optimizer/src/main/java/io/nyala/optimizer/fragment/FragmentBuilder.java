@@ -26,6 +26,7 @@ import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.UnionAll;
+import io.nyala.plan.SortKey;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -84,6 +85,17 @@ final class FragmentBuilder {
                 branch -> branch.placement() == Placement.COORDINATOR
                         ? branch.node()
                         : createSource(branch, Fragment.Output.BROADCAST, List.of()));
+        return Distribution.createUnpartitioned(Branch.createOnCoordinator(node));
+    }
+
+    /** Brings the rows of branch, which are in the order of keys on each node, to the coordinator in that order. */
+    Distribution mergeRows(Branch branch, double rowCount, List<SortKey> keys) {
+        PlanNode node = new RemoteSource(
+                addFragment(branch, Fragment.Output.BROADCAST, List.of()),
+                branch.node().getOutputColumns(),
+                keys);
+        recordRowCount(branch.node(), rowCount);
+        recordRowCount(node, rowCount);
         return Distribution.createUnpartitioned(Branch.createOnCoordinator(node));
     }
 

@@ -41,6 +41,7 @@ import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,9 @@ public final class Fragmenter {
 
     /** A writer needs this much data per partition before files from several nodes are large enough. */
     private static final double MIN_FILE_BYTES = 64 << 20;
+
+    /** The coordinator sorts less than this by itself, which also leaves the scans replaceable by backup scans. */
+    private static final double MIN_DISTRIBUTED_SORT_BYTES = 8 << 20;
 
     private final PlanningContext context;
     private final CardinalityEstimator estimator;
@@ -160,8 +164,8 @@ public final class Fragmenter {
                         .renamePartitioning(expand.outputs(), expand.projections());
             case Window window ->
                 groupPlan(window.input(), window.partitionBy(), preferredKeys).addOperator(window);
-            case Sort sort -> gatherPlan(sort.input()).addOperator(sort);
-            case TopN topN -> gatherFirstRows(topN, distributePlan(topN.input()), topN, topN.rowCount());
+            case Sort sort -> distributeSort(sort);
+            case TopN topN -> distributeTopN(topN);
             case Limit limit
             when limit.rowCount() >= Long.MAX_VALUE - limit.offset() ->
                 gatherPlan(limit.input()).addOperator(limit);
@@ -179,6 +183,41 @@ public final class Fragmenter {
             case Unnest _, Project _, SecurityBarrier _ ->
                 distributePlan(node.input()).addOperator(node);
         };
+    }
+
+    private Distribution distributeSort(Sort sort) {
+        Distribution input = distributePlan(sort.input());
+        return prefersMerge(sort, sort.keys(), input)
+                ? mergeSortedRows(sort, sort.keys(), input)
+                : builder.gatherRows(input, estimator.estimateNode(sort.input()))
+                        .addOperator(sort);
+    }
+
+    private Distribution distributeTopN(TopN topN) {
+        Distribution input = distributePlan(topN.input());
+        return prefersMerge(topN, topN.keys(), input)
+                ? mergeSortedRows(topN, topN.keys(), input).addOperator(new Limit(topN, 0, topN.rowCount()))
+                : gatherFirstRows(topN, input, topN, topN.rowCount());
+    }
+
+    private boolean prefersMerge(Unary sort, List<SortKey> keys, Distribution input) {
+        return !input.isOnCoordinator()
+                && !keys.isEmpty()
+                && context.isEnabled(OptionalRule.DISTRIBUTE_SORTS)
+                && context.acceptsRewrite(input.getNodeCount() > 1
+                        && estimator.estimateNode(sort).getTotalBytes() >= MIN_DISTRIBUTED_SORT_BYTES);
+    }
+
+    /** Applies sort, which orders by keys, on every node, and merges the results on the coordinator. */
+    private Distribution mergeSortedRows(Unary sort, List<SortKey> keys, Distribution input) {
+        Distribution senders = input.branches().size() == 1
+                ? input
+                : builder.shuffleRows(
+                        input, estimator.estimateNode(sort.input()), NodeExpressions.getSortColumns(keys));
+        return builder.mergeRows(
+                senders.addOperator(sort).branches().getFirst(),
+                estimator.estimateNode(sort).rowCount(),
+                keys);
     }
 
     /** Applies partial, which keeps rowCount rows, on every node, and then node on the coordinator. */

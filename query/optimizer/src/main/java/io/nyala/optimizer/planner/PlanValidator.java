@@ -151,7 +151,8 @@ final class PlanValidator {
     private static void validatePlacement(PlanNode node, Fragment fragment, List<Fragment> fragments) {
         checkFragment(
                 !(node instanceof DependentJoin || node instanceof SecurityBarrier), fragment, "has a logical node");
-        if (node instanceof Sort
+        if ((node instanceof Sort && node != fragment.root())
+                || (node instanceof RemoteSource merge && !merge.mergeKeys().isEmpty())
                 || node instanceof RecursiveUnion
                 || node instanceof WorkTableScan
                 || NodeExpressions.containsExpression(node, FunctionRegistry::requiresCoordinator)) {

@@ -4,13 +4,16 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.execution.pipeline.Source;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BatchCodec;
 import io.nyala.worker.proto.Frame;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -29,18 +32,35 @@ final class Inbox implements ExchangeSource {
         void stopStream();
     }
 
+    /** @param stream null for the rows of a backup scan */
     private record Entry(
-            Supplier<Batch> batch, long byteCount, @Nullable Sender sender) {}
+            Supplier<Batch> batch,
+            long byteCount,
+            @Nullable Sender sender,
+            @Nullable Stream stream) {}
+
+    /** What has arrived from one sender. */
+    private static final class Stream {
+        /** Empty until splitBySender. */
+        final Queue<Entry> entries = new ArrayDeque<>(0);
+
+        long batchCount;
+        boolean isEnded;
+    }
 
     private final Queue<Entry> entries = new ArrayDeque<>();
     private final Map<Integer, Sender> openSenders = new HashMap<>();
-    private final Map<Integer, Long> batchCounts = new HashMap<>();
+    private final Map<Integer, Stream> streamsBySenderIndex = new HashMap<>();
+    /** The streams that splitBySender has created for senders from which nothing has arrived. */
+    private final Queue<Stream> unassignedStreams = new ArrayDeque<>(0);
+
     private final LongConsumer chargeListener;
     private final OutputArbiter arbiter = new OutputArbiter();
     private int senderCount = -1;
     private FileTally expectedFiles = FileTally.EMPTY;
     private FileTally acceptedFiles = FileTally.EMPTY;
     private int endedSenderCount;
+    private boolean isSplit;
     private boolean isClosed;
     private @Nullable NyalaException failure;
     private @Nullable CompletableFuture<Void> readyFuture;
@@ -82,15 +102,18 @@ final class Inbox implements ExchangeSource {
             if (isClosed) {
                 return;
             }
-            entries.add(new Entry(batch, byteCount, sender));
-            batchCounts.merge(senderIndex, 1L, Long::sum);
+            Stream stream = getOrCreateStream(senderIndex);
+            (isSplit ? stream.entries : entries).add(new Entry(batch, byteCount, sender, stream));
+            stream.batchCount++;
         }
         chargeListener.accept(byteCount);
     }
 
     /** Ends a stream. A count that differs from the batches received fails the reader instead of losing rows. */
     synchronized void endStream(int senderIndex, long totalBatchCount, FileTally files) {
-        long receivedCount = batchCounts.getOrDefault(senderIndex, 0L);
+        Stream stream = getOrCreateStream(senderIndex);
+        stream.isEnded = true;
+        long receivedCount = stream.batchCount;
         if (receivedCount != totalBatchCount && !isClosed) {
             failure = new NyalaException(
                     SqlState.CONNECTION_FAILURE,
@@ -116,7 +139,7 @@ final class Inbox implements ExchangeSource {
             for (Frame member : group) {
                 acceptedFiles = acceptedFiles.add(new FileTally(member.getFileCount(), member.getFileDigest()));
                 for (ByteString bytes : member.getBatchesList()) {
-                    entries.add(new Entry(() -> BatchCodec.decodeBatch(bytes), bytes.size(), null));
+                    entries.add(new Entry(() -> BatchCodec.decodeBatch(bytes), bytes.size(), null, null));
                     chargedBytes += bytes.size();
                 }
             }
@@ -142,12 +165,56 @@ final class Inbox implements ExchangeSource {
 
     @Override
     public @Nullable Batch pollBatch() {
+        return pollQueue(entries);
+    }
+
+    @Override
+    public synchronized List<Source> splitBySender() {
+        isSplit = true;
+        for (Entry entry : entries) {
+            Objects.requireNonNull(entry.stream(), "a merged fragment has a backup scan")
+                    .entries
+                    .add(entry);
+        }
+        entries.clear();
+        List<Stream> streams = new ArrayList<>(streamsBySenderIndex.values());
+        while (streams.size() < senderCount) {
+            streams.add(new Stream());
+            unassignedStreams.add(streams.getLast());
+        }
+        return streams.stream().map(this::createSource).toList();
+    }
+
+    private Source createSource(Stream stream) {
+        return new Source() {
+            @Override
+            public @Nullable Batch pollBatch() {
+                return pollQueue(stream.entries);
+            }
+
+            @Override
+            public boolean isFinished() {
+                synchronized (Inbox.this) {
+                    return failure == null && (isClosed || (stream.isEnded && stream.entries.isEmpty()));
+                }
+            }
+
+            @Override
+            public CompletableFuture<?> getReadyFuture() {
+                synchronized (Inbox.this) {
+                    return getSignalFuture(!stream.entries.isEmpty() || failure != null || isFinished());
+                }
+            }
+        };
+    }
+
+    private @Nullable Batch pollQueue(Queue<Entry> queue) {
         Entry entry;
         synchronized (this) {
             if (failure != null) {
                 throw failure;
             }
-            entry = entries.poll();
+            entry = queue.poll();
         }
         if (entry == null) {
             return null;
@@ -161,12 +228,19 @@ final class Inbox implements ExchangeSource {
 
     @Override
     public synchronized boolean isFinished() {
-        return failure == null && (isClosed || (entries.isEmpty() && endedSenderCount == senderCount));
+        return failure == null
+                && (isClosed
+                        || (endedSenderCount == senderCount
+                                && listQueues().stream().allMatch(Queue::isEmpty)));
     }
 
     @Override
     public synchronized CompletableFuture<Void> getReadyFuture() {
-        if (isReady()) {
+        return getSignalFuture(isReady());
+    }
+
+    private CompletableFuture<Void> getSignalFuture(boolean isReady) {
+        if (isReady) {
             return CompletableFuture.completedFuture(null);
         }
         if (readyFuture == null) {
@@ -181,10 +255,11 @@ final class Inbox implements ExchangeSource {
         long discardedBytes = 0;
         synchronized (this) {
             isClosed = true;
-            for (Entry entry : entries) {
-                discardedBytes += entry.byteCount();
+            for (Queue<Entry> queue : listQueues()) {
+                while (!queue.isEmpty()) {
+                    discardedBytes += queue.remove().byteCount();
+                }
             }
-            entries.clear();
             discardedBytes += arbiter.getHeldBytes();
             arbiter.discardAllFrames();
             senders = List.copyOf(openSenders.values());
@@ -213,7 +288,21 @@ final class Inbox implements ExchangeSource {
         }
     }
 
+    private Stream getOrCreateStream(int senderIndex) {
+        return streamsBySenderIndex.computeIfAbsent(
+                senderIndex, _ -> Objects.requireNonNullElseGet(unassignedStreams.poll(), Stream::new));
+    }
+
+    private List<Queue<Entry>> listQueues() {
+        return isSplit
+                ? streamsBySenderIndex.values().stream()
+                        .map(stream -> stream.entries)
+                        .toList()
+                : List.of(entries);
+    }
+
+    /** The sources of a split inbox share readyFuture, so every signal wakes their reader. */
     private boolean isReady() {
-        return !entries.isEmpty() || failure != null || isFinished();
+        return isSplit || !entries.isEmpty() || failure != null || isFinished();
     }
 }

@@ -36,6 +36,11 @@ public final class Outbox implements ExchangeSink {
     }
 
     @Override
+    public long getWindowBytes() {
+        return streams.getFirst().windowBytes;
+    }
+
+    @Override
     public void sendBatch(int receiverIndex, Batch batch) {
         sendToStreams(List.of(streams.get(receiverIndex)), batch);
     }

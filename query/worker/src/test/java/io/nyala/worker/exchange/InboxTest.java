@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.nyala.execution.pipeline.Source;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BatchCodec;
 import io.nyala.vector.DataType;
@@ -55,6 +56,42 @@ class InboxTest {
 
         assertThat(ready).isDone();
         assertThat(inbox.isFinished()).isTrue();
+    }
+
+    @Test
+    void aSplitInboxSeparatesSendersThatArriveBeforeAndAfterTheSplit() {
+        Batch lateBatch = new Batch(new Vector[0], 1);
+        LocalStream earlyStream = new LocalStream(inbox, createSource(7), 2000);
+        earlyStream.sendBatch(BATCH, () -> ByteString.EMPTY);
+        inbox.expectSenders(2, FileTally.EMPTY);
+        List<Source> sources = inbox.splitBySender();
+        earlyStream.sendBatch(BATCH, () -> ByteString.EMPTY);
+        CompletableFuture<?> ready = sources.getLast().getReadyFuture();
+        assertThat(sources.getLast().pollBatch()).isNull();
+        assertThat(ready).isNotDone();
+
+        LocalStream lateStream = new LocalStream(inbox, createSource(3), 2000);
+        lateStream.sendBatch(lateBatch, () -> ByteString.EMPTY);
+        lateStream.finishStream();
+        assertThat(ready).isDone();
+        assertThat(sources.getLast().isFinished()).isFalse();
+        assertThat(sources.getLast().pollBatch()).isSameAs(lateBatch);
+        assertThat(sources.getLast().isFinished()).isTrue();
+        assertThat(earlyStream.getWritableFuture()).isNotDone();
+        assertThat(sources.getFirst().pollBatch()).isSameAs(BATCH);
+    }
+
+    @Test
+    void abortingASplitInboxWithUnreadBatchesFailsItsSources() {
+        inbox.expectSenders(1, FileTally.EMPTY);
+        Source source = inbox.splitBySender().getFirst();
+        LocalStream stream = new LocalStream(inbox, createSource(0), 2000);
+        stream.sendBatch(BATCH, () -> ByteString.EMPTY);
+        stream.finishStream();
+        inbox.abortInput();
+
+        assertThat(source.isFinished()).isFalse();
+        assertThatThrownBy(source::pollBatch).hasMessageContaining("has ended");
     }
 
     @Test

@@ -1,0 +1,139 @@
+package io.nyala.testing.fault.query;
+
+import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sorts that three workers share, for a role whose memory limit makes each of them spill. */
+@Timeout(300)
+class SpillingClusterTest {
+    private static final int ROW_COUNT = 300_000;
+    private static final String ORDER = "ORDER BY category DESC, note, id";
+    private static final String SORT_QUERY = "SELECT id FROM facts " + ORDER;
+    private static final int[] SORTED_IDS = IntStream.range(0, ROW_COUNT)
+            .boxed()
+            .sorted(Comparator.<Integer>comparingInt(id -> id % 5 == 0 ? Integer.MIN_VALUE : -(id % 5))
+                    .thenComparingInt(id -> id * 31 % 1009))
+            .mapToInt(Integer::intValue)
+            .toArray();
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws SQLException {
+        cluster = LocalCluster.start(directory, 3, 1, 256 << 20, Map.of("query-threads", "2"));
+        cluster.executeSql(0, """
+                CREATE TABLE facts PARTITIONED BY (part) AS
+                SELECT id, nullif(id %% 5, 0) AS category, lpad((id * 31 %% 1009)::text, 200, '0') AS note, id / 25000 AS part
+                FROM generate_series(0, %d) AS series (id)""".formatted(ROW_COUNT - 1));
+        cluster.executeSql(0, "CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON facts TO analyst");
+        cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '16MB'");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void checkThatNothingLeaked() {
+        for (String name : cluster.getWorkerNames()) {
+            for (String series : List.of(
+                    "nyala_spill_bytes",
+                    "nyala_query_memory_bytes",
+                    "nyala_open_streams",
+                    "nyala_permits",
+                    "nyala_buffer_memory_bytes{quota=\"inboxes\"}")) {
+                waitUntil(series + " of " + name + " is 0", () -> cluster.readMetric(name, series) == 0);
+            }
+        }
+    }
+
+    @Test
+    void mergesTheSortedRowsOfAllWorkers() throws SQLException {
+        assertThat(cluster.executeSql(0, "EXPLAIN " + SORT_QUERY).toString()).contains("Merge from fragment");
+        assertThat(queryIntegers(SORT_QUERY)).isEqualTo(SORTED_IDS);
+        assertThat(cluster.executeSql(
+                        0,
+                        "SELECT spilled_byte_count > 0 AND node_count > 1 FROM system.queries WHERE text = '"
+                                + SORT_QUERY + "'"))
+                .containsOnly(List.of("t"));
+    }
+
+    @Test
+    void aLimitEndsTheMergeAndItsSenders() throws SQLException {
+        assertThat(queryIntegers(SORT_QUERY + " OFFSET 270000 LIMIT 2"))
+                .containsExactly(SORTED_IDS[270_000], SORTED_IDS[270_001]);
+    }
+
+    @Test
+    void aWindowReadsTheMergedRows() throws SQLException {
+        assertThat(queryIntegers("SELECT id, row_number() OVER (" + ORDER + ") FROM facts ORDER BY 2"))
+                .isEqualTo(SORTED_IDS);
+    }
+
+    @Test
+    void aWorkerThatIsKilledWhileSpillingLeavesNoFileAndItsPeersReleaseTheirs() throws Exception {
+        FutureTask<int[]> query = new FutureTask<>(
+                () -> queryIntegers(
+                        "SELECT id FROM facts, generate_series(1, 1000 + id) AS copies (copy_index) ORDER BY md5(note || copy_index), id"));
+        Thread.startVirtualThread(query);
+        waitUntil(
+                "worker-1 and a peer spill",
+                () -> query.isDone()
+                        || (hasSpillFiles("worker-1") && (hasSpillFiles("worker-2") || hasSpillFiles("worker-3"))));
+        assertThat(query).isNotDone();
+        cluster.killNodes("worker-1");
+        cluster.startNodes("worker-1");
+
+        assertThat(cluster.getDataDirectory("worker-1").resolve("spill")).isEmptyDirectory();
+    }
+
+    @Test
+    void aSortIsRetriedIfASenderIsKilled() throws Exception {
+        // The filter above the sort slows the merge, so that the senders still hold their runs when one is killed.
+        FutureTask<int[]> query = new FutureTask<>(() -> queryIntegers(
+                "SELECT id FROM (" + SORT_QUERY + " OFFSET 1) AS sorted WHERE md5(repeat(id::text, 200)) <> ''"));
+        Thread.startVirtualThread(query);
+        waitUntil("worker-2 spills", () -> query.isDone() || hasSpillFiles("worker-2"));
+        cluster.killNodes("worker-2");
+        int[] ids = query.get();
+        cluster.startNodes("worker-2");
+
+        assertThat(ids).isEqualTo(IntStream.of(SORTED_IDS).skip(1).toArray());
+    }
+
+    private static boolean hasSpillFiles(String workerName) {
+        return cluster.readMetric(workerName, "nyala_spill_bytes") > 0;
+    }
+
+    private static int[] queryIntegers(String sql) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl(0), "analyst", "secret");
+                Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            IntStream.Builder values = IntStream.builder();
+            while (rows.next()) {
+                values.add(rows.getInt(1));
+            }
+            return values.build().toArray();
+        }
+    }
+}
