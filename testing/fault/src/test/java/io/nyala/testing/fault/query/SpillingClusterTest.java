@@ -46,6 +46,7 @@ class SpillingClusterTest {
                 FROM generate_series(0, %d) AS series (id)""".formatted(ROW_COUNT - 1));
         cluster.executeSql(0, "CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON facts TO analyst");
         cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '16MB'");
+        cluster.executeSql(0, "ALTER ROLE analyst SET node_opening_micros = 0");
     }
 
     @AfterAll
@@ -92,9 +93,7 @@ class SpillingClusterTest {
 
     @Test
     void aWorkerThatIsKilledWhileSpillingLeavesNoFileAndItsPeersReleaseTheirs() throws Exception {
-        FutureTask<int[]> query = new FutureTask<>(
-                () -> queryIntegers(
-                        "SELECT id FROM facts, generate_series(1, 1000 + id) AS copies (copy_index) ORDER BY md5(note || copy_index), id"));
+        FutureTask<int[]> query = new FutureTask<>(() -> queryIntegers(createSlowQuery(100_000)));
         Thread.startVirtualThread(query);
         waitUntil(
                 "worker-1 and a peer spill",
@@ -109,9 +108,7 @@ class SpillingClusterTest {
 
     @Test
     void aSortIsRetriedIfASenderIsKilled() throws Exception {
-        // The filter above the sort slows the merge, so that the senders still hold their runs when one is killed.
-        FutureTask<int[]> query = new FutureTask<>(() -> queryIntegers(
-                "SELECT id FROM (" + SORT_QUERY + " OFFSET 1) AS sorted WHERE md5(repeat(id::text, 200)) <> ''"));
+        FutureTask<int[]> query = new FutureTask<>(() -> queryIntegers(createSlowQuery(200)));
         Thread.startVirtualThread(query);
         waitUntil("worker-2 spills", () -> query.isDone() || hasSpillFiles("worker-2"));
         cluster.killNodes("worker-2");
@@ -119,6 +116,12 @@ class SpillingClusterTest {
         cluster.startNodes("worker-2");
 
         assertThat(ids).isEqualTo(IntStream.of(SORTED_IDS).skip(1).toArray());
+    }
+
+    /** Returns the sort below a filter whose time per row grows with repetitionCount, so that the senders keep their runs. */
+    private static String createSlowQuery(int repetitionCount) {
+        return "SELECT id FROM (%s OFFSET 1) AS sorted WHERE md5(repeat(id::text, %d)) <> ''"
+                .formatted(SORT_QUERY, repetitionCount);
     }
 
     private static boolean hasSpillFiles(String workerName) {
