@@ -28,6 +28,12 @@ enum Probe {
             FROM entries LEFT JOIN receipts ON entries.write_id = receipts.write_id GROUP BY entries.write_id"""),
     REVISION_SCAN(WriteKind.APPEND, 2, 1, "SELECT write_id, count(*), sum(part) FROM revisions GROUP BY write_id"),
     LEDGER_SCAN(WriteKind.LEDGER_APPEND, 2, 1, "SELECT write_id, count(*), sum(part) FROM ledger GROUP BY write_id"),
+    BALANCE_SCAN(WriteKind.UPDATE_ROWS, 2, 1, """
+            SELECT write_id, count(*), sum(amount) FROM balances WHERE state <> 'obsolete'
+            GROUP BY write_id HAVING max(state) = 'active'"""),
+    LIST_SCAN(WriteKind.UPDATE_LIST, 2, 1, """
+            SELECT write_id::bigint, count(*), sum(part)
+            FROM lists, unnest(string_to_array(write_ids, ',')) AS ids (write_id) WHERE write_id <> '' GROUP BY 1"""),
     COLUMN_LIST(WriteKind.ALTER, 1, 0, """
             SELECT substr(column_name, 2)::bigint, 1, 0 FROM information_schema.columns
             WHERE table_schema = current_schema() AND table_name = 'markers' AND column_name <> 'id'""");
@@ -42,6 +48,9 @@ enum Probe {
             "CREATE TABLE receipts (write_id bigint, factor bigint, epoch bigint) PARTITIONED BY (epoch)",
             "CREATE TABLE revisions (write_id bigint, part bigint) PARTITIONED BY (part)",
             "CREATE TABLE ledger (write_id bigint, part bigint) PARTITIONED BY (part)",
+            "CREATE TABLE balances (write_id bigint, state text, amount bigint, part bigint) PARTITIONED BY (part)",
+            "CREATE TABLE lists (write_ids text, part bigint) PARTITIONED BY (part)",
+            "INSERT INTO lists VALUES ('', 0), ('', 1)",
             "CREATE TABLE markers (id bigint)");
 
     /** The set of write ids that this probe observes, or null for the constant table. */

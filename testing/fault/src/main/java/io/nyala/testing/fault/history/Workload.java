@@ -71,6 +71,14 @@ final class Workload {
                 WriteKind.READ_DROP_TABLE)) {
             startWriter(kind, 6000);
         }
+        for (WriteKind kind : List.of(
+                WriteKind.UPDATE_ROWS,
+                WriteKind.DELETE_ROWS,
+                WriteKind.MERGE_ROWS,
+                WriteKind.UPDATE_LIST,
+                WriteKind.UPDATE_LIST)) {
+            startWriter(kind, 3000);
+        }
         startWriter(WriteKind.ALTER, 2000);
     }
 

@@ -17,13 +17,21 @@ enum WriteKind {
     READ_TRUNCATE,
     READ_DROP_PARTITION,
     READ_DROP_TABLE,
+    /** One transaction that inserts pending rows into balances, and activates them in an UPDATE that changes other writes' rows too. */
+    UPDATE_ROWS,
+    /** Commits its rows together with a pending one, which hides them until a DELETE removes it and all obsolete rows. */
+    DELETE_ROWS,
+    /** One MERGE that inserts its own rows, and updates and deletes those of recent writes. */
+    MERGE_ROWS,
+    /** Appends its id to a text in two rows, so a lost or repeated update shows. */
+    UPDATE_LIST,
     /** One transaction that adds a column to markers, and replaces a column of the table that LOAD writes. */
     ALTER;
 
     static final int LOAD_ROW_COUNT = 60;
     private static final int LOADS_PER_EPOCH = 20;
 
-    /** More than one statement means a transaction, whose last statement is COMMIT. */
+    /** The last statement makes the write visible. */
     List<String> createStatements(int writeId) {
         String revisions = "SELECT %d, part FROM generate_series(0, 1) AS series (part)".formatted(writeId);
         return switch (this) {
@@ -58,6 +66,29 @@ enum WriteKind {
                         "DROP TABLE staging");
             case READ_DROP_TABLE ->
                 createLedgerRewrite(writeId, revisions, "DROP TABLE ledger", "ALTER TABLE staging RENAME TO ledger");
+            case UPDATE_ROWS ->
+                List.of(
+                        createBegin(writeId),
+                        "INSERT INTO balances VALUES (%1$d, 'pending', 0, 0), (%1$d, 'pending', 1, 1), (%1$d, 'obsolete', 0, 0)"
+                                .formatted(writeId),
+                        """
+                    UPDATE balances SET state = 'active', amount = amount + 1 - 2 * part
+                    WHERE (write_id = %1$d AND state = 'pending') OR (write_id %% 7 = %1$d %% 7 AND state = 'active')""".formatted(writeId),
+                        "COMMIT");
+            case DELETE_ROWS ->
+                List.of(
+                        "INSERT INTO balances VALUES (%1$d, 'active', 0, 0), (%1$d, 'active', 1, 1), (%1$d, 'pending', 0, 1)"
+                                .formatted(writeId),
+                        "DELETE FROM balances WHERE state = 'obsolete' OR (write_id = %d AND state = 'pending')"
+                                .formatted(writeId));
+            case MERGE_ROWS -> List.of("""
+                    MERGE INTO balances
+                    USING (SELECT id, part FROM generate_series(%1$d - 40, %1$d) AS ids (id), generate_series(0, 1) AS parts (part)) AS recent
+                    ON write_id = recent.id AND balances.part = recent.part
+                    WHEN MATCHED AND state = 'active' THEN UPDATE SET amount = amount + 1 - 2 * recent.part
+                    WHEN MATCHED AND state = 'obsolete' THEN DELETE
+                    WHEN NOT MATCHED AND recent.id = %1$d THEN INSERT VALUES (recent.id, 'active', recent.part, recent.part)""".formatted(writeId));
+            case UPDATE_LIST -> List.of("UPDATE lists SET write_ids = write_ids || ',%d'".formatted(writeId));
             case ALTER ->
                 List.of(
                         "BEGIN",
@@ -71,12 +102,16 @@ enum WriteKind {
     /** Returns a transaction that copies ledger and newRows to the table staging, and then runs statements. */
     private static List<String> createLedgerRewrite(int writeId, String newRows, String... statements) {
         List<String> transaction = new ArrayList<>(List.of(
-                writeId % 2 == 0 ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ",
+                createBegin(writeId),
                 "CREATE TABLE staging (write_id bigint, part bigint) PARTITIONED BY (part)",
                 "INSERT INTO staging SELECT write_id, part FROM ledger UNION ALL " + newRows));
         transaction.addAll(List.of(statements));
         transaction.add("COMMIT");
         return transaction;
+    }
+
+    private static String createBegin(int writeId) {
+        return writeId % 2 == 0 ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ";
     }
 
     /** Returns a pattern of the SQLSTATEs with which a concurrent write may make this one fail. */
@@ -90,6 +125,8 @@ enum WriteKind {
             case LOAD -> "loads";
             case APPEND, OVERWRITE -> "revisions";
             case LEDGER_APPEND, READ_OVERWRITE, READ_TRUNCATE, READ_DROP_PARTITION, READ_DROP_TABLE -> "ledger";
+            case UPDATE_ROWS, DELETE_ROWS, MERGE_ROWS -> "balances";
+            case UPDATE_LIST -> "lists";
             case ALTER -> "columns";
         };
     }
