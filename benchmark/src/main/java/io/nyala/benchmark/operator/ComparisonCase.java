@@ -65,6 +65,15 @@ enum ComparisonCase {
     WINDOW_RUNNING_SUM(createWindow("sum(price) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING)")),
     WINDOW_SLIDING_MAX(createWindow("max(price) OVER (PARTITION BY label ORDER BY id ROWS 100 PRECEDING)")),
     WINDOW_LAG(createWindow("lag(price) OVER (PARTITION BY name ORDER BY id)")),
+    FLAT_COLUMN("SELECT sum(speed) FROM readings"),
+    STRUCT_FIELD("SELECT sum(gps.speed) FROM readings"),
+    FLAT_NULLABLE_COLUMN("SELECT state, count(*) FROM readings GROUP BY 1 ORDER BY 1"),
+    STRUCT_NULLABLE_FIELD("SELECT engine.status.state, count(*) FROM readings GROUP BY 1 ORDER BY 1"),
+    STRUCT_FILTER("SELECT sum(gps.heading) FROM readings WHERE gps.speed < 1000 AND engine.status.state = 'state 3'"),
+    MAP_SUBSCRIPT("SELECT tags['door'], count(*) FROM readings GROUP BY 1 ORDER BY 1"),
+    LIST_SUBSCRIPT("SELECT sum(stops[2].minutes) FROM readings"),
+    LIST_UNNEST(
+            "SELECT stop.code, sum(stop.minutes) FROM (SELECT unnest(stops) AS stop FROM readings) s GROUP BY 1 ORDER BY 1"),
     UNNEST("SELECT sum(element) FROM facts, unnest(ARRAY[small_key, dense_key, skewed_key]) AS elements (element)");
 
     private final String template;

@@ -99,7 +99,11 @@ public final class ComparisonCommand implements Callable<Integer> {
                 Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckDb.createStatement()) {
             statement.execute("SET parquet_metadata_cache = true; SET threads = " + threadCount);
-            data.prepareEngines(nyala, duckDb, _ -> true);
+            data.prepareEngines(
+                    nyala,
+                    duckDb,
+                    table -> cases.stream()
+                            .anyMatch(selected -> selected.formatQuery(data).contains(table)));
             Series nyalaSeries =
                     new Series(nyala, ProcessHandle.of(worker.pid()).orElseThrow(), new double[cases.size()]);
             Series duckDbSeries = new Series(duckDb, ProcessHandle.current(), new double[cases.size()]);

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /**
  * The tables of ComparisonCase at one size, as Parquet files that DuckDB writes and both engines read.
  *
- * @param rowCount the rows of facts; dimension has a tenth as many, wide_rows a twentieth, and small_files a fifth
+ * @param rowCount the rows of facts and of readings; dimension has a tenth as many, wide_rows a twentieth, and small_files a fifth
  */
 record ComparisonData(long rowCount, Path importDirectory) {
     private static final int WIDE_COLUMN_COUNT = 100;
@@ -33,6 +33,15 @@ record ComparisonData(long rowCount, Path importDirectory) {
     private static final String DIMENSION_COLUMNS = """
             id::int AS dense_key, (hash(id::int) >> 1)::bigint AS sparse_key, 'Customer ' || id AS name,
             'category ' || hash(id, 1) % 50 AS category, (hash(id, 2) % 100)::int AS weight""";
+
+    /** Each flat column has the values of the field with its name. */
+    private static final String READING_COLUMNS = """
+            (hash(id, 1) % 100000)::int AS speed, {'speed': speed, 'heading': (hash(id, 2) % 360)::int} AS gps,
+            if(hash(id, 3) % 10 > 1, 'state ' || hash(id, 4) % 8, NULL) AS state,
+            if(hash(id, 3) % 10 > 0, {'status': {'state': state, 'since': id}}, NULL) AS engine,
+            MAP {'door': 'door ' || hash(id, 5) % 4, 'driver': 'driver ' || hash(id, 6) % 1000} AS tags,
+            [{'code': (hash(id, i) % 100)::int, 'minutes': (hash(i, id) % 600)::int}
+                FOR i IN range((hash(id, 7) % 7)::int)] AS stops""";
 
     private record Table(String columns, long rowCount, int fileRowCount) {}
 
@@ -87,10 +96,16 @@ record ComparisonData(long rowCount, Path importDirectory) {
                                 getWideColumnName(index)))
                 .collect(Collectors.joining(", ", "id, ", ""));
         return Map.of(
-                "facts", new Table(FACT_COLUMNS, rowCount, FILE_ROW_COUNT),
-                "dimension", new Table(DIMENSION_COLUMNS, rowCount / 10, FILE_ROW_COUNT),
-                "wide_rows", new Table(wideColumns, getWideRowCount(), FILE_ROW_COUNT),
-                "small_files", new Table(FACT_COLUMNS, rowCount / 5, SMALL_FILE_ROW_COUNT));
+                "facts",
+                new Table(FACT_COLUMNS, rowCount, FILE_ROW_COUNT),
+                "readings",
+                new Table(READING_COLUMNS, rowCount, FILE_ROW_COUNT),
+                "dimension",
+                new Table(DIMENSION_COLUMNS, rowCount / 10, FILE_ROW_COUNT),
+                "wide_rows",
+                new Table(wideColumns, getWideRowCount(), FILE_ROW_COUNT),
+                "small_files",
+                new Table(FACT_COLUMNS, rowCount / 5, SMALL_FILE_ROW_COUNT));
     }
 
     private void writeFiles(Statement duckDb, Table table, Path directory) throws SQLException, IOException {

@@ -45,6 +45,8 @@ import io.nyala.parser.ast.SqlExpression.TypeCast;
 import io.nyala.parser.ast.SqlExpression.ValueTest;
 import io.nyala.parser.ast.SqlExpression.WhenClause;
 import io.nyala.vector.DataType;
+import io.nyala.vector.Names;
+import io.nyala.vector.PhysicalType;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,7 +105,7 @@ final class ExpressionBinder {
     private static Expression bindNode(Scope scope, SqlExpression syntax) {
         return switch (syntax) {
             case Constant constant -> bindConstant(constant);
-            case ColumnReference reference -> scope.useField(NameBinder.resolveReference(scope, reference));
+            case ColumnReference reference -> bindReference(scope, reference);
             case Operator operator -> PredicateBinder.bindOperator(scope, operator);
             case FunctionCall call -> CallBinder.bindCall(scope, call);
             case Logical logical -> bindLogical(scope, logical);
@@ -125,9 +127,7 @@ final class ExpressionBinder {
                 FunctionRegistry.buildRow(bindRowFields(scope, row).stream()
                         .map(scope::resolveUnknown)
                         .toList());
-            case Subscript subscript ->
-                FunctionRegistry.buildSubscript(
-                        bindExpression(scope, subscript.array()), bindIndex(scope, subscript.index(), 0));
+            case Subscript subscript -> bindSubscript(scope, subscript);
             case Slice slice ->
                 FunctionRegistry.buildSlice(
                         bindExpression(scope, slice.array()),
@@ -139,6 +139,46 @@ final class ExpressionBinder {
             case DefaultValue _ ->
                 throw new NyalaException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
         };
+    }
+
+    private static Expression bindReference(Scope scope, ColumnReference reference) {
+        List<String> parts = reference.parts();
+        int columnPartCount = NameBinder.countColumnParts(scope, parts);
+        Expression value = scope.useField(NameBinder.resolveReference(
+                scope,
+                columnPartCount == parts.size()
+                        ? reference
+                        : new ColumnReference(parts.subList(0, columnPartCount), reference.position())));
+        for (String fieldName : parts.subList(columnPartCount, parts.size())) {
+            value = selectStructField(value, fieldName);
+        }
+        return value;
+    }
+
+    private static Expression selectStructField(Expression struct, String fieldName) {
+        DataType type = struct.type();
+        if (type.kind() != TypeKind.STRUCT) {
+            throw new NyalaException(
+                            SqlState.WRONG_OBJECT_TYPE,
+                            "cannot select field \"" + fieldName + "\" from type " + type + ", which is not a struct")
+                    .withHint(type.isNested() ? "Use a subscript or unnest to reach its elements." : null);
+        }
+        int fieldIndex = Names.findFieldIndex(type.fieldNames(), fieldName);
+        if (fieldIndex < 0) {
+            throw new NyalaException(
+                            SqlState.UNDEFINED_COLUMN, "field \"" + fieldName + "\" does not exist in type " + type)
+                    .withHint(Errors.suggestName("field", fieldName, type.fieldNames()));
+        }
+        return FunctionRegistry.buildFieldAccess(struct, fieldIndex);
+    }
+
+    private static Expression bindSubscript(Scope scope, Subscript subscript) {
+        Expression container = bindExpression(scope, subscript.array());
+        return FunctionRegistry.buildSubscript(
+                container,
+                container.type().kind() == TypeKind.MAP
+                        ? bindExpression(scope, subscript.index())
+                        : bindIndex(scope, subscript.index(), 0));
     }
 
     private static Expression bindConstant(Constant constant) {
@@ -234,8 +274,11 @@ final class ExpressionBinder {
 
     /** Returns the fields of the record that access selects from. */
     static List<Field> bindRecordFields(Scope scope, FieldAccess access) {
-        Expression row = bindExpression(scope, access.row());
-        if (row.type().kind() != TypeKind.RECORD) {
+        return listRecordFields(scope, access, bindExpression(scope, access.row()));
+    }
+
+    private static List<Field> listRecordFields(Scope scope, FieldAccess access, Expression row) {
+        if (row.type().getPhysicalType() != PhysicalType.STRUCT) {
             throw createError(
                     SqlState.WRONG_OBJECT_TYPE, access.position(), "type " + row.type() + " is not composite");
         }
@@ -243,7 +286,9 @@ final class ExpressionBinder {
         for (int index = 0; index < row.type().children().size(); index++) {
             fields.add(new Field(row.type().getFieldName(index), FunctionRegistry.buildFieldAccess(row, index), null));
         }
-        return scope.views().isEmpty() ? fields : scope.views().getLast().bindRecordFields(fields);
+        return scope.views().isEmpty() || row.type().isNested()
+                ? fields
+                : scope.views().getLast().bindRecordFields(fields);
     }
 
     private static Expression bindFieldAccess(Scope scope, FieldAccess access) {
@@ -251,7 +296,11 @@ final class ExpressionBinder {
         if (name == null) {
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "row expansion via \"*\" is not supported here");
         }
-        Field field = Namespace.findField(bindRecordFields(scope, access), name);
+        Expression row = bindExpression(scope, access.row());
+        if (row.type().isNested()) {
+            return selectStructField(row, name);
+        }
+        Field field = Namespace.findField(listRecordFields(scope, access, row), name);
         if (field == null) {
             throw new NyalaException(
                     SqlState.UNDEFINED_COLUMN, "could not identify column \"" + name + "\" in record data type");

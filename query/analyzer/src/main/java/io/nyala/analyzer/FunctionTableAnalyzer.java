@@ -17,6 +17,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.vector.DataType;
+import io.nyala.vector.Names;
 import io.nyala.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +32,10 @@ final class FunctionTableAnalyzer {
         QueryPlan plan = table.calls().size() == 1 && !table.hasOrdinality() && !isSetFunction(firstCall)
                 ? planScalar(scope, firstCall, functionName)
                 : planSets(scope, table);
-        boolean hasRecord =
-                plan.getColumns().stream().anyMatch(column -> column.type().kind() == TypeKind.RECORD);
-        plan = hasRecord ? expandRecords(scope, plan, firstCall.position()) : plan;
+        boolean expandsStructs = !namesWholeStruct(table, plan);
+        boolean hasRecord = plan.getColumns().stream().anyMatch(column -> isExpanded(column, expandsStructs));
+        Column onlyOutput = plan.getColumns().size() == 1 ? plan.getColumns().getFirst() : null;
+        plan = hasRecord ? expandRecords(scope, plan, expandsStructs, firstCall.position()) : plan;
         List<Field> fields = new ArrayList<>(plan.getFields());
         boolean hasOneValue = !hasRecord && fields.size() == (table.hasOrdinality() ? 2 : 1);
         if (hasOneValue && table.alias() != null && fields.getFirst().name().equals(functionName)) {
@@ -41,19 +43,35 @@ final class FunctionTableAnalyzer {
         }
         FromItem item = FromAnalyzer.applyAlias(
                 scope, new FromItem(plan.root(), Namespace.ofItem(functionName, null, fields)), table.alias());
-        return !hasRecord && fields.size() == 1
-                ? new FromItem(item.plan(), item.namespace().markScalar())
+        return onlyOutput != null && onlyOutput.type().kind() != TypeKind.RECORD
+                ? new FromItem(item.plan(), item.namespace().markScalar(new Field(functionName, onlyOutput, null)))
                 : item;
     }
 
-    /** A function that returns the rows of a table has one column per field. */
-    private static QueryPlan expandRecords(Scope scope, QueryPlan plan, int position) {
+    /** Whether the alias has one name per output, as in unnest(stops) AS u (stop), and not the names of the fields. */
+    private static boolean namesWholeStruct(FunctionTable table, QueryPlan plan) {
+        List<String> names = table.alias() == null ? List.of() : table.alias().columnNames();
+        return names.size() == plan.getColumns().size()
+                && Names.findFieldIndex(plan.getColumns().getFirst().type().fieldNames(), names.getFirst()) != 0;
+    }
+
+    private static boolean isExpanded(Column column, boolean expandsStructs) {
+        return column.type().kind() == TypeKind.RECORD
+                || (expandsStructs && column.type().kind() == TypeKind.STRUCT);
+    }
+
+    /** A function that returns structs or the rows of a table has one column per field. */
+    private static QueryPlan expandRecords(Scope scope, QueryPlan plan, boolean expandsStructs, int position) {
         ProjectionBuilder projection = new ProjectionBuilder(scope, plan.root());
         List<Column> outputs = new ArrayList<>();
         for (Column column : plan.getColumns()) {
             List<String> fieldNames = column.type().fieldNames();
-            if (column.type().kind() != TypeKind.RECORD) {
+            if (!isExpanded(column, expandsStructs)) {
                 outputs.add(projection.addUnique(column.name(), column));
+                continue;
+            } else if (column.type().kind() == TypeKind.STRUCT) {
+                projection.addUnique(column.name(), column);
+                fieldNames = fieldNames.stream().map(Names::normalizeName).toList();
             } else if (fieldNames.isEmpty()) {
                 throw createError(
                         SqlState.SYNTAX_ERROR,

@@ -33,6 +33,31 @@ final class NameBinder {
         return field;
     }
 
+    static boolean selectsField(Scope scope, ColumnReference reference) {
+        return Errors.runAtPosition(reference.position(), () -> countColumnParts(scope, reference.parts()))
+                < reference.parts().size();
+    }
+
+    /** Returns how many leading parts of a dotted name identify a column. The others select fields of a struct. */
+    static int countColumnParts(Scope scope, List<String> parts) {
+        for (int count = Math.min(parts.size(), MAX_QUALIFIER_LENGTH + 1); count > 1; count--) {
+            NamedItem item = findItem(scope, parts.subList(0, count - 1));
+            Field field = item == null ? null : Namespace.findField(item.fields(), parts.get(count - 1));
+            if (field != null && (count == parts.size() || field.value().type().isNested())) {
+                return count;
+            }
+        }
+        if (parts.size() == 1) {
+            return 1;
+        }
+        Field field = findUnqualifiedField(scope, parts.getFirst());
+        NamedItem item = findItem(scope, parts.subList(0, 1));
+        field = field == null && item != null && item.isScalar()
+                ? item.rowFields().getFirst()
+                : field;
+        return field != null && field.value().type().isNested() ? 1 : parts.size();
+    }
+
     static List<Field> expandStar(Scope scope, Star star) {
         List<Field> allFields = listStarFields(scope, star);
         List<Field> fields = new ArrayList<>(allFields);
@@ -64,16 +89,24 @@ final class NameBinder {
             }
             return field;
         }
+        Field field = findUnqualifiedField(scope, name);
+        if (field != null) {
+            return field;
+        }
+        if (findItem(scope, parts) == null) {
+            throw createUndefinedColumnError(scope, "\"" + name + "\"", name);
+        }
+        return new Field(name, bindWholeRow(scope, parts), null);
+    }
+
+    private static @Nullable Field findUnqualifiedField(Scope scope, String name) {
         for (Scope level = scope; level != null; level = level.parent()) {
             Field field = Namespace.findField(level.namespace().fields(), name);
             if (field != null) {
                 return field;
             }
         }
-        if (findItem(scope, parts) == null) {
-            throw createUndefinedColumnError(scope, "\"" + name + "\"", name);
-        }
-        return new Field(name, bindWholeRow(scope, parts), null);
+        return null;
     }
 
     /** An unqualified name excludes the columns of that name from all relations. */
@@ -105,7 +138,7 @@ final class NameBinder {
     static Expression bindWholeRow(Scope scope, List<String> qualifier) {
         NamedItem item = resolveItem(scope, qualifier);
         if (item.isScalar()) {
-            return item.fields().getFirst().value();
+            return item.rowFields().getFirst().value();
         }
         if (!scope.views().isEmpty()) {
             scope.views().getLast().recordWholeRow(item.rowFields());

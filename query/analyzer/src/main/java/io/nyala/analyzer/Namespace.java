@@ -40,7 +40,8 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
      * @param rowFields the fields of the whole row: for a table or view, all its columns under their current names
      * @param isPresent TRUE, or for the padded side of an outer join a column that is NULL in the padded rows. Null if
      *     the join has no such column; see StatementState.hasRowMarkers
-     * @param isScalar whether the item is a function with one output, which its name stands for instead of a record
+     * @param isScalar whether the item is a function with one output, which is its only row field and which its name
+     *     stands for
      */
     record NamedItem(
             String name,
@@ -59,9 +60,10 @@ record Namespace(List<NamedItem> items, List<Field> fields) {
     }
 
     /** Returns this namespace of one item as that of a function with one output. */
-    Namespace markScalar() {
+    Namespace markScalar(Field output) {
         return new Namespace(
-                List.of(new NamedItem(items.getFirst().name, null, fields, fields, Literal.TRUE, true)), fields);
+                List.of(new NamedItem(items.getFirst().name, null, fields, List.of(output), Literal.TRUE, true)),
+                fields);
     }
 
     /** Returns the names of both namespaces. */

@@ -52,7 +52,8 @@ final class SelectList {
             when access.fieldName() == null ->
                 ExpressionBinder.bindRecordFields(scope, access)
                         .forEach(field -> addField(field.name(), field, position));
-            case ColumnReference reference -> {
+            case ColumnReference reference
+            when !NameBinder.selectsField(scope, reference) -> {
                 Field field = Errors.runAtPosition(position, () -> NameBinder.resolveReference(scope, reference));
                 addField(requireNonNullElse(item.alias(), field.name()), field, position);
             }

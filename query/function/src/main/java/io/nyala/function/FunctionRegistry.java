@@ -105,8 +105,11 @@ public final class FunctionRegistry {
                 CommonTypes.getArrayType(arguments.getFirst().type()));
     }
 
-    /** Builds array[index]. */
+    /** Builds array[index] or map[key]. */
     public static Expression buildSubscript(Expression array, Expression index) {
+        if (array.type().kind() == TypeKind.MAP) {
+            return resolveCall("element_at", List.of(array, index));
+        }
         if (array.type().kind() == TypeKind.NAME) {
             return resolveCall("$name_byte", List.of(array, coerceIndex(index)));
         }
@@ -132,12 +135,12 @@ public final class FunctionRegistry {
                 new DataType(TypeKind.RECORD, 0, 0, row.type().children(), fieldNames));
     }
 
-    /** Builds the access to the field of a record at the 0-based fieldIndex. */
+    /** Builds the access to the field at the 0-based fieldIndex, with the type of DataType.selectFieldType. */
     public static Expression buildFieldAccess(Expression record, int fieldIndex) {
         return new Call(
                 "$field",
                 List.of(record, new Literal((long) fieldIndex, DataType.INTEGER)),
-                record.type().children().get(fieldIndex));
+                record.type().selectFieldType(fieldIndex));
     }
 
     /** Whether any call in expression may return different results for equal arguments within one statement. */

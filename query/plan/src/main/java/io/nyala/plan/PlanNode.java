@@ -37,8 +37,16 @@ public sealed interface PlanNode {
         }
     }
 
-    /** @param partitionKeyIndex the index in the table's partition key, or -1 if files hold the column */
-    record ScanColumn(Column column, int tableColumnId, int partitionKeyIndex) {}
+    /**
+     * @param partitionKeyIndex the index in the table's partition key, or -1 if files hold the column
+     * @param fieldPath the struct fields to select from the table column in turn, also within arrays and map values.
+     *     Unless it is empty, the statistics and file bounds of tableColumnId do not describe column
+     */
+    record ScanColumn(Column column, int tableColumnId, int partitionKeyIndex, List<String> fieldPath) {
+        public ScanColumn(Column column, int tableColumnId, int partitionKeyIndex) {
+            this(column, tableColumnId, partitionKeyIndex, List.of());
+        }
+    }
 
     /**
      * Reads the rows of a table that satisfy filter.

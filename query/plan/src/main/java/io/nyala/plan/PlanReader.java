@@ -95,7 +95,8 @@ final class PlanReader extends ExpressionReader {
     }
 
     private PlanNode.ScanColumn readScanColumn() throws IOException {
-        return new PlanNode.ScanColumn(readColumn(), input.readSInt32(), input.readSInt32());
+        return new PlanNode.ScanColumn(
+                readColumn(), input.readSInt32(), input.readSInt32(), readList(input::readString));
     }
 
     private PlanNode.SetCall readSetCall() throws IOException {

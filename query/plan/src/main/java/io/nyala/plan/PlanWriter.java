@@ -178,6 +178,7 @@ final class PlanWriter extends ExpressionWriter {
         writeColumn(column.column());
         output.writeSInt32NoTag(column.tableColumnId());
         output.writeSInt32NoTag(column.partitionKeyIndex());
+        writeList(column.fieldPath(), output::writeStringNoTag);
     }
 
     private void writeJoinKey(JoinKey key) throws IOException {

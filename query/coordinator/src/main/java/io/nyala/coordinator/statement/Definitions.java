@@ -61,14 +61,7 @@ final class Definitions {
     }
 
     static DataType checkStorable(String columnName, DataType type) {
-        TypeKind kind = (type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind();
-        if (kind == TypeKind.JSONB) {
-            throw new NyalaException(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "column \"%s\" has type %s, which is supported in expressions only"
-                                    .formatted(columnName, type))
-                    .withHint("Store json, and cast it to jsonb in queries.");
-        } else if (UNSTORABLE_KINDS.contains(kind)) {
+        if (type.containsKind(UNSTORABLE_KINDS::contains)) {
             throw new NyalaException(
                     SqlState.INVALID_TABLE_DEFINITION,
                     "column \"%s\" has type %s, which cannot be stored".formatted(columnName, type));
@@ -116,6 +109,15 @@ final class Definitions {
                                 "column \"" + columnName + "\" named in partition key does not exist"))
                         .id())
                 .toList();
+        for (Column column : columns) {
+            if (partitionColumnIds.contains(column.id())
+                    && (column.type().isNested() || column.type().containsKind(kind -> kind == TypeKind.JSONB))) {
+                throw new NyalaException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "column \"%s\" has type %s, which cannot be in a partition key"
+                                .formatted(column.name(), column.type()));
+            }
+        }
         int tableId = context.allocateObjectId();
         int schemaId = prepareSchema(context, name).id();
         context.addChange(new Change.CreateTable(
@@ -155,7 +157,7 @@ final class Definitions {
                         SqlState.INVALID_TABLE_DEFINITION,
                         "column \"" + name
                                 + "\" is in the partition key, so it has one value in each file and cannot be in SORT BY");
-            } else if ((type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind() == TypeKind.JSON) {
+            } else if (type.containsKind(TypeKind::isJson)) {
                 throw new NyalaException(
                         SqlState.UNDEFINED_FUNCTION, "could not identify an ordering operator for type " + type);
             }

@@ -70,7 +70,11 @@ final class ColumnSource {
         constant = null;
         if (stored != readerColumn && !stored.equals(readerColumn)) {
             formerReadByteCount = getReadByteCount();
-            reader = new ColumnReader(stored, type);
+            FileColumn.Supported selected = stored;
+            for (String fieldName : column.fieldPath()) {
+                selected = selected.selectField(fieldName);
+            }
+            reader = new ColumnReader(selected, type);
             readerColumn = stored;
         }
     }

@@ -44,6 +44,9 @@ public enum FunctionFamily {
             array_ndims array_dims array_cat array_append array_prepend array_remove array_replace trim_array \
             array_to_string array_position array_positions unnest generate_subscripts _pg_expandarray array_fill \
             width_bucket"""),
+    NESTED(
+            "Structs and maps",
+            "named_struct map map_from_entries map_entries map_keys map_values map_contains_key element_at $map_value cardinality unnest"),
     JSON("JSON", """
             to_json array_to_json json_build_array json_build_object -> ->> #> #>> json_extract_path \
             json_extract_path_text json_typeof json_array_length json_array_elements json_array_elements_text \
@@ -118,6 +121,7 @@ public enum FunctionFamily {
             case DATETIME_FIELD -> DateTimeFieldFunctions.FUNCTIONS;
             case FORMATTING -> FormattingFunctions.FUNCTIONS;
             case ARRAY -> ArrayFunctions.FUNCTIONS;
+            case NESTED -> NestedFunctions.FUNCTIONS;
             case JSON -> JsonFunctions.FUNCTIONS;
             case JSONB -> JsonbOperators.FUNCTIONS;
             case SERIES -> SeriesFunctions.FUNCTIONS;

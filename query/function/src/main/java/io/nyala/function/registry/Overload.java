@@ -1,6 +1,7 @@
 package io.nyala.function.registry;
 
 import io.nyala.vector.DataType;
+import io.nyala.vector.TypeKind;
 import java.util.List;
 
 /** One name and parameter list of a Declaration. If isVariadic, the last parameter occurs once or more. */
@@ -20,6 +21,26 @@ public record Overload(
         for (int index = 0; isMatch && index < argumentTypes.size(); index++) {
             isMatch = getParameter(index).matchesType(argumentTypes.get(index));
         }
-        return isMatch;
+        return isMatch && bindsOneArrayDepth(argumentTypes);
+    }
+
+    /** Tells T[] || T from T[] || T[] where T is itself an array. */
+    private boolean bindsOneArrayDepth(List<DataType> argumentTypes) {
+        int expectedDepth = -1;
+        for (int index = 0; index < argumentTypes.size(); index++) {
+            TypePattern.Form form = getParameter(index).form();
+            if (form == TypePattern.Form.ELEMENT || form == TypePattern.Form.ARRAY) {
+                int depth = countArrayLevels(argumentTypes.get(index)) - (form == TypePattern.Form.ARRAY ? 1 : 0);
+                if (expectedDepth >= 0 && depth != expectedDepth) {
+                    return false;
+                }
+                expectedDepth = depth;
+            }
+        }
+        return true;
+    }
+
+    private static int countArrayLevels(DataType type) {
+        return type.kind() == TypeKind.ARRAY ? 1 + countArrayLevels(type.getElementType()) : 0;
     }
 }

@@ -143,8 +143,10 @@ public final class CardinalityEstimator {
         ColumnSource source = new ColumnSource((double) pruned.getRowCount());
         for (ScanColumn column : scan.columns()) {
             ColumnEstimate estimate = ColumnEstimate.fromStatistics(
-                    column.column().type(), statistics.columnsById().get(column.tableColumnId()), source, (double)
-                            statistics.rowCount());
+                    column.column().type(),
+                    column.fieldPath().isEmpty() ? statistics.columnsById().get(column.tableColumnId()) : null,
+                    source,
+                    (double) statistics.rowCount());
             columns.putEstimate(column.column(), estimate);
         }
         FilterSelectivity.applyConjuncts(pruned.getKeyConjuncts(), columns);

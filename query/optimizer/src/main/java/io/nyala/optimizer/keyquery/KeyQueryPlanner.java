@@ -253,6 +253,7 @@ public final class KeyQueryPlanner {
         ColumnStatistics statistics =
                 files.getTable().getStatistics().columnsById().get(column.tableColumnId());
         if (statistics == null
+                || !column.fieldPath().isEmpty()
                 || !(statistics.minimum() instanceof Long minimum)
                 || !(statistics.maximum() instanceof Long maximum)) {
             return false;

@@ -22,7 +22,7 @@ record ScanBounds(TableMetadata table, TableScan scan, boolean usesStoredBounds)
             return ColumnBounds.ofPartitionKey(
                     manifest, column.partitionKeyIndex(), column.column().type());
         }
-        return usesStoredBounds && SystemColumns.isStored(column)
+        return usesStoredBounds && column.fieldPath().isEmpty() && SystemColumns.isStored(column)
                 ? ColumnBounds.ofStoredColumn(
                         table, manifest, column.tableColumnId(), column.column().type())
                 : ColumnBounds.UNKNOWN;

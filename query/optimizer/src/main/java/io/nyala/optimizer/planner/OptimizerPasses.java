@@ -5,6 +5,7 @@ import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.DeduplicateBuildSides;
 import io.nyala.optimizer.join.ReduceAsofInputs;
 import io.nyala.optimizer.join.ReduceProbeSides;
+import io.nyala.optimizer.nested.PushFields;
 import io.nyala.optimizer.numeric.SplitNumericScales;
 import io.nyala.optimizer.partition.FoldExtremes;
 import io.nyala.optimizer.partition.PruneTopFiles;
@@ -116,7 +117,8 @@ final class OptimizerPasses {
                     runIfEnabled(
                             OptionalRule.REMOVE_REDUNDANT_OPERATORS,
                             state -> new RemoveRedundantOperators(state.pruner())),
-                    runIfEnabled(OptionalRule.REMOVE_REDUNDANT_KEYS, _ -> new RemoveRedundantKeys())));
+                    runIfEnabled(OptionalRule.REMOVE_REDUNDANT_KEYS, _ -> new RemoveRedundantKeys()),
+                    runAlways(state -> new PushFields(state.getAllocator()))));
 
     /** The rules that choose by estimates. */
     static final List<Phase> OPTIMIZATION = List.of(

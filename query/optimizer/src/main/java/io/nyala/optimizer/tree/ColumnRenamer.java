@@ -193,7 +193,8 @@ public final class ColumnRenamer {
     }
 
     private ScanColumn renameScanColumn(ScanColumn column) {
-        return new ScanColumn(renameColumn(column.column()), column.tableColumnId(), column.partitionKeyIndex());
+        return new ScanColumn(
+                renameColumn(column.column()), column.tableColumnId(), column.partitionKeyIndex(), column.fieldPath());
     }
 
     private JoinKey renameJoinKey(JoinKey key) {

@@ -73,7 +73,7 @@ class FunctionDifferentialTest {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"SESSION", "WINDOW", "APPROXIMATE_AGGREGATE", "EXTENSION", "EXTENSION_AGGREGATE"})
+            names = {"SESSION", "WINDOW", "APPROXIMATE_AGGREGATE", "EXTENSION", "EXTENSION_AGGREGATE", "NESTED"})
     void everyOverloadMatches(FunctionFamily family) {
         for (String name : family.getNames()) {
             for (Overload overload : family.getDeclarations().getOverloads(name)) {
