@@ -35,10 +35,15 @@ public final class FragmentHost {
         transport.registerHandler(MessageTypes.START, this::receiveStart);
         transport.registerHandler(
                 MessageTypes.CANCEL, message -> cancelAttempt(message.parsePayload(AttemptReference.parser())));
-        transport.registerHandler(MessageTypes.PROBE, message -> {
-            HostedAttempt attempt = attempts.get(Key.of(message.parsePayload(AttemptReference.parser())));
-            message.respond(attempt == null ? NodeStatistics.getDefaultInstance() : attempt.getStatistics());
-        });
+        transport.registerHandler(
+                MessageTypes.PROBE,
+                message -> message.respond(getStatistics(message.parsePayload(AttemptReference.parser()))));
+    }
+
+    /** Returns empty statistics if the attempt has ended on this worker. */
+    public NodeStatistics getStatistics(AttemptReference reference) {
+        HostedAttempt attempt = attempts.get(Key.of(reference));
+        return attempt == null ? NodeStatistics.getDefaultInstance() : attempt.getStatistics();
     }
 
     /** Starts the coordinator's own fragments on the calling thread. */

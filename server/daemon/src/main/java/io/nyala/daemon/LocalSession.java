@@ -10,6 +10,7 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.ResultFormats;
 import io.nyala.coordinator.client.SessionProvider;
 import io.nyala.coordinator.format.OutputBuffer;
+import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.vector.DataType;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ public final class LocalSession implements AutoCloseable {
     private static final class NoClient implements ClientChannel {
         @Override
         public int getProcessId() {
-            return 0;
+            return QueryHistory.UNLISTED_PROCESS_ID;
         }
 
         @Override

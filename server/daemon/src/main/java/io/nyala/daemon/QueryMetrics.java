@@ -2,7 +2,6 @@ package io.nyala.daemon;
 
 import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.daemon.web.LatencyHistory;
-import io.nyala.daemon.web.WebBackend;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.time.InstantSource;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,10 +21,7 @@ final class QueryMetrics {
     private final LongAdder scannedRowCount = new LongAdder();
 
     void recordQuery(QueryInfo query) {
-        if (!WebBackend.isPageStatement(query.getText())) {
-            latencyHistory.recordStatement(
-                    query.getElapsedNanos(), query.getState().equals("failed"));
-        }
+        latencyHistory.recordStatement(query.getElapsedNanos(), query.getState().equals("failed"));
         durations.labelValues(query.getState()).observe(query.getElapsedNanos() / 1e9);
         retryCount.add(Math.max(0, query.getAttemptCount() - 1));
         scannedRowCount.add(query.getScannedRowCount());

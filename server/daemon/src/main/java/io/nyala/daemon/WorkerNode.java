@@ -106,9 +106,10 @@ final class WorkerNode implements Node {
             queryMetrics.recordQuery(query);
             statementLog.logStatement(query);
         });
-        ClusterOverview overview = new ClusterOverview(transport, membership, queryMetrics.latencyHistory, settings);
+        ClusterOverview overview =
+                new ClusterOverview(transport, membership, metadata, queryMetrics.latencyHistory, settings);
         authenticator = new Authenticator(metadata, context.network.transport().secret());
-        new WebBackend(transport, membership, metadata, coordinator, overview, authenticator).registerHandlers();
+        new WebBackend(transport, membership, coordinator, overview, authenticator).registerHandlers();
     }
 
     @Override

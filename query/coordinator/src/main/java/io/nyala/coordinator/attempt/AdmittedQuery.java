@@ -14,6 +14,7 @@ import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Role;
+import io.nyala.plan.DistributedPlan;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.HashMap;
@@ -90,7 +91,7 @@ final class AdmittedQuery {
                         .toList());
             }
             supervisor.startQuery(schedule);
-            return awaitResult(supervisor);
+            return awaitResult(supervisor, request.query().plan());
         }
     }
 
@@ -117,7 +118,7 @@ final class AdmittedQuery {
         }
     }
 
-    private QueryResult awaitResult(QuerySupervisor supervisor) {
+    private QueryResult awaitResult(QuerySupervisor supervisor, DistributedPlan plan) {
         while (true) {
             QueryResult result;
             try {
@@ -129,6 +130,7 @@ final class AdmittedQuery {
             if (result != null) {
                 return result;
             }
+            supervisor.pollProgress().ifPresent(sample -> query.recordProgress(plan, sample));
             thread.awaitEvents(supervisor.getTickNanos());
         }
     }

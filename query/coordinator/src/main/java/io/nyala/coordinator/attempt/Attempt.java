@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
+    private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
     /** With less work than this on each node, an attempt overtakes the heavy queries that raise the loads. */
     private static final double CHEAP_WORK_NANOS = 15e6;
 
@@ -51,6 +53,11 @@ final class Attempt {
         @Nullable
         NodeProfile profile;
 
+        /** The figures of the last answer to a probe. */
+        @Nullable
+        NodeProfile sample;
+
+        long probedNanos;
         long sentNanos;
         boolean isComplete;
 
@@ -191,17 +198,29 @@ final class Attempt {
 
     /** Probes the nodes that are due, and returns those that are late. */
     LatenessDetector.LateNodes checkLateness() {
-        for (int nodeIndex : lateness.takeDueProbes(getLatenessNanos(getElapsedNanos()))) {
-            Objects.requireNonNull(nodes.get(nodeIndex).connection)
-                    .request(MessageTypes.PROBE, createReference(), NodeStatistics.parser(), PROBE_TIMEOUT)
-                    .thenAccept(statistics ->
-                            environment.events().postEvent(() -> recordProgress(nodeIndex, statistics), false));
-        }
+        lateness.takeDueProbes(getLatenessNanos(getElapsedNanos())).forEach(this::sendProbe);
         MembershipView view = runtime.getMembership().getView();
         return lateness.findLateNodes(getLatenessNanos(getElapsedNanos()), nodeIndex -> {
             WorkerInfo current = view.findWorker(getWorker(nodeIndex).name());
             return current != null && (current.slow() || current.state() != WorkerState.ALIVE);
         });
+    }
+
+    /** Once per SAMPLE_INTERVAL_NANOS, returns the figures received so far, and asks the running nodes for new ones. */
+    Optional<AttemptProfile> pollProgress() {
+        long elapsedNanos = getElapsedNanos();
+        if (outcome != null || elapsedNanos - executionNanos < SAMPLE_INTERVAL_NANOS) {
+            return Optional.empty();
+        }
+        executionNanos = elapsedNanos;
+        recordSample(nodes.getFirst(), runtime.getHost().getStatistics(createReference()));
+        for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
+            Node node = nodes.get(nodeIndex);
+            if (node.profile == null && elapsedNanos - node.probedNanos >= SAMPLE_INTERVAL_NANOS) {
+                sendProbe(nodeIndex);
+            }
+        }
+        return Optional.of(getProfile());
     }
 
     boolean hasAllStatistics() {
@@ -213,6 +232,8 @@ final class Attempt {
         for (Node node : nodes) {
             if (node.profile != null) {
                 profiles.add(node.profile);
+            } else if (node.sample != null) {
+                profiles.add(node.sample);
             }
         }
         return new AttemptProfile(
@@ -291,7 +312,20 @@ final class Attempt {
         }
     }
 
+    private void sendProbe(int nodeIndex) {
+        nodes.get(nodeIndex).probedNanos = getElapsedNanos();
+        Objects.requireNonNull(nodes.get(nodeIndex).connection)
+                .request(MessageTypes.PROBE, createReference(), NodeStatistics.parser(), PROBE_TIMEOUT)
+                .thenAccept(statistics ->
+                        environment.events().postEvent(() -> recordProgress(nodeIndex, statistics), false));
+    }
+
+    private static void recordSample(Node node, NodeStatistics statistics) {
+        node.sample = new NodeProfile(node.worker.name(), node.sentNanos, statistics);
+    }
+
     private void recordProgress(int nodeIndex, NodeStatistics statistics) {
+        recordSample(nodes.get(nodeIndex), statistics);
         lateness.recordProgress(nodeIndex, getLatenessNanos(getElapsedNanos()), statistics.getAreScansFinished(), (long)
                 ((double) statistics.getQueuedNanos() / tailFactor));
     }

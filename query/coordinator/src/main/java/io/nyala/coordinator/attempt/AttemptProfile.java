@@ -42,8 +42,8 @@ public record AttemptProfile(
         }
     }
 
-    /** Copies the totals into the query's row of system.queries. */
-    void copyTotals(QueryInfo.Builder info) {
+    /** Adds the totals to the query's row of system.queries. */
+    public QueryInfo.Builder addTotals(QueryInfo.Builder info) {
         info.setNodeCount(nodeCount)
                 .setBackupScanCount(backupScanCount)
                 .setCpuNanos(info.getCpuNanos() + backupCpuNanos)
@@ -66,6 +66,7 @@ public record AttemptProfile(
                 info.setSlowestNodeName(node.workerName()).setSlowestNodeNanos(node.getScanEndNanos());
             }
         }
+        return info;
     }
 
     @Override
@@ -94,22 +95,26 @@ public record AttemptProfile(
     public String describeNode(Fragment fragment, int nodeIndex, PlanNode node) {
         Map<String, Long> totals = new LinkedHashMap<>();
         long cpuNanos = 0;
-        for (FragmentProfile profile : nodes.stream()
-                .flatMap(participant -> findProfiles(participant, fragment))
-                .toList()) {
-            if (nodeIndex < profile.getOperatorsCount()) {
-                OperatorProfile operator = profile.getOperators(nodeIndex);
-                totals.merge("rows", operator.getRowCount(), Long::sum);
-                totals.merge("bytes", operator.getByteCount(), Long::sum);
-                operator.getCountersMap().forEach((name, value) -> totals.merge(name, value, Long::sum));
-                cpuNanos += operator.getCpuNanos();
-            }
+        for (OperatorProfile operator : listOperators(fragment, nodeIndex)) {
+            totals.merge("rows", operator.getRowCount(), Long::sum);
+            totals.merge("bytes", operator.getByteCount(), Long::sum);
+            operator.getCountersMap().forEach((name, value) -> totals.merge(name, value, Long::sum));
+            cpuNanos += operator.getCpuNanos();
         }
         return totals.isEmpty()
                 ? ""
                 : totals.entrySet().stream()
                         .map(Object::toString)
                         .collect(Collectors.joining(" ", "", " cpu=" + formatMillis(cpuNanos)));
+    }
+
+    /** Returns each worker's figures for the plan node with nodeIndex. */
+    public List<OperatorProfile> listOperators(Fragment fragment, int nodeIndex) {
+        return nodes.stream()
+                .flatMap(node -> findProfiles(node, fragment))
+                .filter(profile -> nodeIndex < profile.getOperatorsCount())
+                .map(profile -> profile.getOperators(nodeIndex))
+                .toList();
     }
 
     public static String formatMillis(long nanos) {

@@ -75,7 +75,7 @@ public final class QueryRunner {
 
     /** Blocks until one attempt has succeeded as a whole, or throws NyalaException. query receives the statistics. */
     public QueryResult runQuery(QueryRequest request, TrackedQuery query) {
-        query.recordPlan(request.query().plan(), null);
+        query.recordProgress(request.query().plan(), null);
         QueryThread thread = new QueryThread(query);
         QueryEnvironment environment = new QueryEnvironment(
                 query.getQueryId(), thread, ThreadLocalRandom.current(), spools::createSpool, metadata::abortWrite);
@@ -87,9 +87,8 @@ public final class QueryRunner {
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
         QueryResult result = new AdmittedQuery(admissionServices, environment, thread, query, role).runQuery(request);
-        query.updateInfo(info ->
-                result.profile().copyTotals(info.setResultRowCount(result.rows().getRowCount())));
-        query.recordPlan(request.query().plan(), result.profile());
+        query.updateInfo(info -> info.setResultRowCount(result.rows().getRowCount()));
+        query.recordSuccess(request.query().plan(), result.profile());
         return result;
     }
 

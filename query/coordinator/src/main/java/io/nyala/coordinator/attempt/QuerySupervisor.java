@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,6 +108,11 @@ public final class QuerySupervisor implements AutoCloseable {
             hedgeIfLate(attempts.getLast());
         }
         return null;
+    }
+
+    /** Returns a new sample of the oldest running attempt when one is due. */
+    public Optional<AttemptProfile> pollProgress() {
+        return attempts.isEmpty() ? Optional.empty() : attempts.getFirst().pollProgress();
     }
 
     /** Returns the longest delay until the next call of pollResult. */

@@ -12,8 +12,6 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.worker.exchange.MessageTypes;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +30,16 @@ import org.jspecify.annotations.Nullable;
 public final class QueryHistory {
     public static final int RECENT_QUERY_COUNT = 500;
     public static final int MAX_TEXT_LENGTH = 2000;
+    /** The process id of the web page's sessions, whose statements would otherwise displace those of clients. */
+    public static final int UNLISTED_PROCESS_ID = -1;
+
     private static final int RECENT_PLAN_COUNT = 100;
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
     private final RpcTransport transport;
     private final MembershipService membership;
     private final Map<String, TrackedQuery> runningQueries = new LinkedHashMap<>();
-    private final Deque<QueryInfo> recentQueries = new ArrayDeque<>();
+    private final SequencedMap<String, QueryInfo> recentQueries = new LinkedHashMap<>();
     /** By query id, oldest first. The references are soft because a plan can hold the rows of a large VALUES list. */
     private final SequencedMap<String, SoftReference<QueryDetail>> recentPlans = new LinkedHashMap<>();
 
@@ -80,8 +81,17 @@ public final class QueryHistory {
         completionListener = listener;
     }
 
+    /** Marks a finished write as failed, since its commit has. */
+    public synchronized void recordCommitFailure(String queryId, NyalaException error) {
+        recentQueries.computeIfPresent(
+                queryId,
+                (_, info) -> info.getSqlState().isEmpty()
+                        ? TrackedQuery.setError(info.toBuilder(), error).build()
+                        : info);
+    }
+
     public synchronized int getRunningQueryCount() {
-        return runningQueries.size();
+        return (int) streamRunningQueries().count();
     }
 
     /** Blocks, and returns the queries of the workers that answer within 2 s. userName is null for all users. */
@@ -107,17 +117,17 @@ public final class QueryHistory {
                 Optional.ofNullable(recentPlans.get(queryId)).map(SoftReference::get);
         return Optional.ofNullable(runningQueries.get(queryId))
                 .map(TrackedQuery::getInfo)
-                .or(() -> recentQueries.stream()
-                        .filter(info -> info.getQueryId().equals(queryId))
-                        .findFirst())
+                .or(() -> Optional.ofNullable(recentQueries.get(queryId)))
                 .map(info -> new QueryDetail(
                         info,
                         planned.map(QueryDetail::plan).orElse(null),
                         planned.map(QueryDetail::profile).orElse(null)));
     }
 
-    synchronized void retainPlan(String queryId, QueryDetail detail) {
-        recentPlans.put(queryId, new SoftReference<>(detail));
+    synchronized void retainPlan(QueryDetail detail) {
+        if (isListed(detail.info())) {
+            recentPlans.putLast(detail.info().getQueryId(), new SoftReference<>(detail));
+        }
         if (recentPlans.size() > RECENT_PLAN_COUNT) {
             recentPlans.pollFirstEntry();
         }
@@ -125,12 +135,12 @@ public final class QueryHistory {
 
     void retireQuery(QueryInfo info) {
         synchronized (this) {
-            if (runningQueries.remove(info.getQueryId()) == null) {
+            if (runningQueries.remove(info.getQueryId()) == null || !isListed(info)) {
                 return;
             }
-            recentQueries.addLast(info);
+            recentQueries.put(info.getQueryId(), info);
             if (recentQueries.size() > RECENT_QUERY_COUNT) {
-                recentQueries.removeFirst();
+                recentQueries.pollFirstEntry();
             }
         }
         completionListener.accept(info);
@@ -159,8 +169,7 @@ public final class QueryHistory {
     }
 
     private synchronized QueryList listLocalQueries(QuerySelector selector) {
-        Stream<QueryInfo> queries =
-                Stream.concat(runningQueries.values().stream().map(TrackedQuery::getInfo), recentQueries.stream());
+        Stream<QueryInfo> queries = Stream.concat(streamRunningQueries(), recentQueries.values().stream());
         return QueryList.newBuilder()
                 .addAllQueries(queries.filter(info -> isVisible(info, selector)).toList())
                 .build();
@@ -176,6 +185,14 @@ public final class QueryHistory {
         }
         query.cancelQuery(new NyalaException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
         return QueryList.newBuilder().addQueries(query.getInfo()).build();
+    }
+
+    private Stream<QueryInfo> streamRunningQueries() {
+        return runningQueries.values().stream().map(TrackedQuery::getInfo).filter(QueryHistory::isListed);
+    }
+
+    private static boolean isListed(QueryInfo info) {
+        return info.getProcessId() != UNLISTED_PROCESS_ID;
     }
 
     private static boolean isVisible(QueryInfo info, QuerySelector selector) {

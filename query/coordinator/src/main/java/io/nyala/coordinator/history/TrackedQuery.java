@@ -16,6 +16,7 @@ public final class TrackedQuery {
     private final String queryId;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<NyalaException> cancellationFuture = new CompletableFuture<>();
+    private @Nullable AttemptProfile progress;
 
     TrackedQuery(QueryHistory history, QueryInfo.Builder info) {
         this.history = history;
@@ -36,12 +37,25 @@ public final class TrackedQuery {
     }
 
     public synchronized QueryInfo getInfo() {
-        return info.setElapsedNanos(getElapsedNanos()).build();
+        QueryInfo current = info.setElapsedNanos(getElapsedNanos()).build();
+        return progress == null
+                ? current
+                : progress.addTotals(current.toBuilder()).build();
     }
 
-    /** Keeps plan, and the profile once there is one, for QueryHistory.findLocalDetail. */
-    public void recordPlan(DistributedPlan plan, @Nullable AttemptProfile profile) {
-        history.retainPlan(queryId, new QueryDetail(QueryInfo.getDefaultInstance(), plan, profile));
+    /** Keeps the running plan, with its latest sample if there is one. That sample remains if the statement fails. */
+    public void recordProgress(DistributedPlan plan, @Nullable AttemptProfile sample) {
+        updateInfo(_ -> progress = sample);
+        history.retainPlan(new QueryDetail(getInfo(), plan, sample));
+    }
+
+    /** Adds the totals of a plan that has succeeded. A statement may run several. */
+    public void recordSuccess(DistributedPlan plan, AttemptProfile profile) {
+        updateInfo(row -> {
+            progress = null;
+            profile.addTotals(row);
+        });
+        history.retainPlan(new QueryDetail(getInfo(), plan, profile));
     }
 
     /** Makes the statement fail with cause at its next check. The first cause wins. */
@@ -66,11 +80,15 @@ public final class TrackedQuery {
             if (error == null) {
                 row.setState("finished");
             } else {
-                row.setState(error.getSqlState() == SqlState.QUERY_CANCELED ? "canceled" : "failed")
-                        .setSqlState(error.getSqlState().getCode())
-                        .setErrorMessage(QueryHistory.truncateText(error.getMessage()));
+                setError(row, error);
             }
         });
         history.retireQuery(getInfo());
+    }
+
+    static QueryInfo.Builder setError(QueryInfo.Builder row, NyalaException error) {
+        return row.setState(error.getSqlState() == SqlState.QUERY_CANCELED ? "canceled" : "failed")
+                .setSqlState(error.getSqlState().getCode())
+                .setErrorMessage(QueryHistory.truncateText(error.getMessage()));
     }
 }

@@ -298,6 +298,8 @@ public final class Session implements ClientSession {
             current.commit(catalogCalls).ifPresent(this::recordCommit);
         } catch (RuntimeException e) {
             context.finishStatement(e);
+            current.getWriteQueryIds()
+                    .forEach(queryId -> services.history().recordCommitFailure(queryId, NyalaException.from(e)));
             rollbackTransaction();
             throw e;
         }

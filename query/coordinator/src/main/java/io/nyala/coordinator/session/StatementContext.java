@@ -278,6 +278,9 @@ public final class StatementContext {
                     SqlState.READ_ONLY_SQL_TRANSACTION,
                     "cannot execute " + commandName + " in a read-only transaction");
         }
+        if (!isDescribing()) {
+            getTransaction().recordWriteStatement(getTrackedQuery().getQueryId());
+        }
     }
 
     /** Validates changes and adds them to the transaction. A later getScope includes them. */

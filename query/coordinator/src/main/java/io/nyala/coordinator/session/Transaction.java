@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.coordinator.setting.SessionSettings;
 import io.nyala.coordinator.setting.Setting;
 import io.nyala.metadata.Change;
@@ -14,8 +15,11 @@ import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.BulkCommits;
 import io.nyala.metadata.state.TemporaryRelations;
 import io.nyala.plan.PlanNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +53,7 @@ public final class Transaction {
     private final List<Long> writeIds = new ArrayList<>();
     private final Set<Change.RecordLabel> labels = new LinkedHashSet<>();
     private final List<Savepoint> savepoints = new ArrayList<>();
+    private final Deque<String> writeQueryIds = new ArrayDeque<>();
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
     private final RemovalChecks removalChecks = new RemovalChecks();
     private int statementCount;
@@ -218,6 +223,18 @@ public final class Transaction {
             changes.add(change);
         }
         metadata.announceChanges(newChanges);
+    }
+
+    /** Keeps only as many ids as the query history does. */
+    void recordWriteStatement(String queryId) {
+        writeQueryIds.add(queryId);
+        if (writeQueryIds.size() > QueryHistory.RECENT_QUERY_COUNT) {
+            writeQueryIds.remove();
+        }
+    }
+
+    Collection<String> getWriteQueryIds() {
+        return writeQueryIds;
     }
 
     Map<Integer, InsertBuffer> getInsertBuffers() {

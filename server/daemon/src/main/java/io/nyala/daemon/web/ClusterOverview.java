@@ -10,6 +10,7 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
@@ -21,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +33,20 @@ public final class ClusterOverview {
 
     private final RpcTransport transport;
     private final MembershipService membership;
+    private final WorkerMetadataService metadata;
     private final LatencyHistory latencyHistory;
     private final NodeAddress healthAddress;
     private final List<NodeAddress> catalogAddresses;
 
     public ClusterOverview(
-            RpcTransport transport, MembershipService membership, LatencyHistory latencyHistory, Settings settings) {
+            RpcTransport transport,
+            MembershipService membership,
+            WorkerMetadataService metadata,
+            LatencyHistory latencyHistory,
+            Settings settings) {
         this.transport = transport;
         this.membership = membership;
+        this.metadata = metadata;
         this.latencyHistory = latencyHistory;
         this.healthAddress = settings.getValue(Setting.HEALTH_ADDRESS);
         this.catalogAddresses = settings.getValue(Setting.CATALOG_ADDRESSES);
@@ -50,7 +58,11 @@ public final class ClusterOverview {
     }
 
     /** Blocks until all nodes have answered or timed out. */
-    Map<String, Object> collectOverview(MetadataSnapshot snapshot) {
+    Map<String, Object> collectOverview() {
+        MetadataSnapshot snapshot = metadata.getSnapshot();
+        CompletableFuture<String> readProblem = metadata.getFencedSnapshot(0, false)
+                .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((_, error) -> error == null ? "" : describeReadProblem());
         List<WorkerInfo> workers = membership.getView().getWorkers().stream()
                 .filter(worker -> snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
                 .toList();
@@ -87,7 +99,20 @@ public final class ClusterOverview {
         List<LatencySlot> slots = statuses.values().stream()
                 .flatMap(status -> status.getLatencySlotsList().stream())
                 .toList();
-        return Map.of("services", serviceRows, "workers", workerRows, "latency", latencyHistory.summarizeSlots(slots));
+        return Map.of(
+                "services",
+                serviceRows,
+                "workers",
+                workerRows,
+                "latency",
+                latencyHistory.summarizeSlots(slots),
+                "read_problem",
+                readProblem.join());
+    }
+
+    private String describeReadProblem() {
+        String reason = metadata.getRecoveryStatus().getReason();
+        return reason.isEmpty() ? "neither enough witnesses nor the catalog service answer" : reason;
     }
 
     private CompletableFuture<Optional<NodeStatus>> requestStatus(NodeAddress address) {

@@ -16,13 +16,11 @@ import io.nyala.daemon.proto.PageRequest;
 import io.nyala.daemon.proto.WebUser;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.MetadataService;
+import io.nyala.health.WorkerState;
 import io.nyala.metadata.Role;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -32,23 +30,9 @@ public final class WebBackend {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_CONCURRENT_REQUESTS = 8;
     private static final int MAX_CONCURRENT_LOGINS = 128;
-    private static final String LIST_QUERIES = """
-            SELECT query_id, user_name, text, state, error_message, start_time, elapsed_ms, attempt_count, node_count, scanned_row_count
-            FROM system.queries WHERE text NOT IN ($2, $3, $4)
-            AND strpos(lower(concat_ws(' ', text, user_name, state, query_id)), lower($1)) > 0
-            ORDER BY state = 'running' DESC, start_time DESC LIMIT 100""";
-    private static final String LIST_TABLES = """
-            SELECT schema_name, table_name, owner, partition_key, file_count, row_count, size_bytes, count(*) OVER () AS table_count
-            FROM system.tables WHERE strpos(lower(schema_name || '.' || table_name), lower($1)) > 0
-            ORDER BY size_bytes DESC, table_name LIMIT 100""";
-    private static final String COUNT_REPLICAS = """
-            SELECT live_replica_count, count(*) AS file_count, sum(size_bytes)::bigint AS size_bytes,
-            count(DISTINCT table_name) AS table_count, min(table_name) AS example_table
-            FROM system.files GROUP BY 1 ORDER BY 1""";
 
     private final RpcTransport transport;
     private final MembershipService membership;
-    private final MetadataService metadata;
     private final Coordinator coordinator;
     private final ClusterOverview overview;
     private final WebLogins logins;
@@ -58,21 +42,14 @@ public final class WebBackend {
     public WebBackend(
             RpcTransport transport,
             MembershipService membership,
-            MetadataService metadata,
             Coordinator coordinator,
             ClusterOverview overview,
             Authenticator authenticator) {
         this.transport = transport;
         this.membership = membership;
-        this.metadata = metadata;
         this.coordinator = coordinator;
         this.overview = overview;
         this.logins = new WebLogins(authenticator, transport::getLocalIdentity);
-    }
-
-    /** Returns whether the page itself runs sql. The list of queries and the latency chart omit such statements. */
-    public static boolean isPageStatement(String sql) {
-        return sql.equals(LIST_QUERIES) || sql.equals(LIST_TABLES) || sql.equals(COUNT_REPLICAS);
     }
 
     public void registerHandlers() {
@@ -97,7 +74,6 @@ public final class WebBackend {
     }
 
     private PageContent computePage(PageRequest request) {
-
         String userName = request.getUser().getUserName();
         String argument = request.getArgument();
         int visibleRoleId = request.hasVisibleRoleId()
@@ -107,6 +83,11 @@ public final class WebBackend {
         if (request.getPage().equals("query")
                 && queryCoordinator != null
                 && !queryCoordinator.name().equals(transport.getLocalIdentity().name())) {
+            if (queryCoordinator.state() == WorkerState.DEAD) {
+                throw new NyalaException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "The statement is not running: its coordinator " + queryCoordinator.name() + " is dead.");
+            }
             return Futures.awaitResult(transport
                     .getConnection(queryCoordinator.address(), Lane.BULK)
                     .request(
@@ -117,13 +98,10 @@ public final class WebBackend {
         }
         VisibleQueries queries = new VisibleQueries(coordinator.getQueryHistory(), visibleRoleId, userName);
         Object content = switch (request.getPage()) {
-            case "overview" -> overview.collectOverview(metadata.getSnapshot());
-            case "queries" -> queryRows(userName, LIST_QUERIES, argument, LIST_QUERIES, LIST_TABLES, COUNT_REPLICAS);
-            case "tables" -> queryRows(userName, LIST_TABLES, argument);
-            case "replication" -> queryRows(userName, COUNT_REPLICAS);
+            case "overview" -> overview.collectOverview();
             case "query" -> QueryPage.describeQuery(queries, argument);
             case "cancel" -> queries.cancelQuery(argument);
-            default -> throw new NyalaException(SqlState.UNDEFINED_OBJECT, "unknown page");
+            default -> computeSqlPage(request);
         };
         return PageContent.newBuilder().setJson(Json.format(content)).build();
     }
@@ -132,9 +110,10 @@ public final class WebBackend {
         return role.superuser() ? VisibleQueries.ALL_ROLES : role.id();
     }
 
-    private List<Map<String, Object>> queryRows(String userName, String sql, String... parameters) {
-        try (LocalSession session = new LocalSession(coordinator, userName)) {
-            return session.queryRows(sql, parameters);
+    private Object computeSqlPage(PageRequest request) {
+        try (LocalSession session =
+                new LocalSession(coordinator, request.getUser().getUserName())) {
+            return new SqlPages(session).computePage(request);
         }
     }
 }

@@ -49,7 +49,15 @@ public final class WebFrontend {
     private static final Map<String, String> CONTENT_TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
     private static final List<String> ASSETS = List.of(
-            "style.css", "icon.svg", "main.js", "dom.js", "charts.js", "overview.js", "queries.js", "tables.js");
+            "style.css",
+            "icon.svg",
+            "main.js",
+            "dom.js",
+            "patch.js",
+            "charts.js",
+            "overview.js",
+            "queries.js",
+            "tables.js");
 
     private final RpcTransport transport;
     private final TransportConfig config;
@@ -121,6 +129,7 @@ public final class WebFrontend {
                 .setUser(user)
                 .setPage(request.parameters().getOrDefault("page", ""))
                 .setArgument(request.parameters().getOrDefault("argument", ""))
+                .setSchemaName(request.parameters().getOrDefault("schema", ""))
                 .build();
         String content = requestFromWorker(worker, WebMessageTypes.PAGE, page, PageContent.parser())
                 .getJson();

@@ -49,7 +49,7 @@ export function createLineChart(points, series, formatValue) {
   ];
 }
 
-/** Draws one row per node with a bar per fragment. The nodes that ended last come first. */
+/** Draws one row per node with a bar per fragment, whose solid part is its work. The nodes that ended last come first. */
 export function createTimeline(bars) {
   const [width, left, top] = [1180, 110, 22];
   const fragmentIds = [...new Set(bars.map((bar) => bar.fragment_id))].sort((a, b) => a - b);
@@ -72,30 +72,34 @@ export function createTimeline(bars) {
     ]);
   const rows = nodes.flatMap(([name, nodeBars], index) => [
     createElement("text", { x: 0, y: top + (index + 0.5) * rowHeight + 2 }, name),
-    ...nodeBars.map((bar) =>
-      createElement(
-        "rect",
-        {
-          class: getColor(bar.fragment_id),
-          x: getX(bar.start_nanos),
-          y: top + index * rowHeight + barHeight * fragmentIds.indexOf(bar.fragment_id),
-          width: Math.max(1, getX(bar.end_nanos) - getX(bar.start_nanos)),
-          height: barHeight - 1,
-        },
+    ...nodeBars.flatMap((bar) => {
+      const createRectangle = (className, endNanos) =>
         createElement(
-          "title",
-          {},
-          `Fragment ${bar.fragment_id}, ${bar.instance_count} instances: ${formatMillis(bar.start_nanos / 1e6)} to ${formatMillis(bar.end_nanos / 1e6)}`,
-        ),
-      ),
-    ),
+          "rect",
+          {
+            class: `${className} ${getColor(bar.fragment_id)}`,
+            x: getX(bar.start_nanos),
+            y: top + index * rowHeight + barHeight * fragmentIds.indexOf(bar.fragment_id),
+            width: Math.max(1, getX(endNanos) - getX(bar.start_nanos)),
+            height: barHeight - 1,
+          },
+          createElement(
+            "title",
+            {},
+            `Fragment ${bar.fragment_id}: ${formatMillis(bar.start_nanos / 1e6)} to ${formatMillis(bar.end_nanos / 1e6)}, with ${formatMillis(bar.work_nanos / 1e6)} of work in ${bar.instance_count} instances`,
+          ),
+        );
+      const workEndNanos = bar.start_nanos + bar.work_nanos / Math.max(1, bar.instance_count);
+      return [createRectangle("waiting", bar.end_nanos), createRectangle("", Math.min(bar.end_nanos, workEndNanos))];
+    }),
   ]);
   return [
     createLegend(fragmentIds.map((id) => [getColor(id), `Fragment ${id}`])),
+    createLabel("muted", "The solid share of a bar is work. In the pale share the fragment waited."),
     createElement(
       "div",
       { class: "scroll" },
-      createElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img" }, grid, rows),
+      createElement("svg", { class: "timeline", viewBox: `0 0 ${width} ${height}`, role: "img" }, grid, rows),
     ),
   ];
 }

@@ -21,6 +21,10 @@ export function createBanner(severity, text) {
   return createElement("p", { class: `banner ${severity}` }, text);
 }
 
+export function createLink(href, text) {
+  return createElement("a", { href }, text);
+}
+
 export function createLabel(className, text) {
   return createElement("span", { class: className }, text);
 }
@@ -33,15 +37,15 @@ export function createFigures(figures) {
   return createElement("dl", { class: "figures" }, items);
 }
 
-/** Each of columns is [heading, function from a row to its cell, optional class name]. */
-export function createTable(columns, rows, emptyText) {
+/** Each of columns is [heading, function from a row to its cell, optional class names]. getKey identifies a row across refreshes. */
+export function createTable(columns, rows, emptyText, getKey = () => "") {
   if (rows.length === 0) {
     return createLabel("muted", emptyText);
   }
-  const createRow = (tag, getContent) =>
+  const createRow = (tag, key, getContent) =>
     createElement(
       "tr",
-      {},
+      { "data-key": key },
       columns.map((column) => createElement(tag, { class: column[2] ?? "" }, getContent(column))),
     );
   return createElement(
@@ -50,12 +54,12 @@ export function createTable(columns, rows, emptyText) {
     createElement(
       "thead",
       {},
-      createRow("th", ([heading]) => heading),
+      createRow("th", "", ([heading]) => heading),
     ),
     createElement(
       "tbody",
       {},
-      rows.map((row) => createRow("td", ([, getCell]) => getCell(row))),
+      rows.map((row) => createRow("td", getKey(row), ([, getCell]) => getCell(row))),
     ),
   );
 }

@@ -1,14 +1,19 @@
+import { createCard, createElement, createLink } from "./dom.js";
 import { renderOverview } from "./overview.js";
+import { patchChildren } from "./patch.js";
 import { keepRowOrder, renderQueries, renderQuery } from "./queries.js";
-import { renderReplication, renderTables } from "./tables.js";
+import { renderReplication, renderTable, renderTables } from "./tables.js";
 
 const PAGES = new Map([
   ["overview", { render: renderOverview, refreshSeconds: 3 }],
   ["queries", { render: renderQueries, refreshSeconds: 5, filter: "Filter by text, user, state or query id" }],
-  ["query", { render: renderQuery, refreshSeconds: 5, section: "queries" }],
+  ["query", { render: renderQuery, refreshSeconds: 2, section: "queries" }],
   ["tables", { render: renderTables, refreshSeconds: 30, filter: "Filter by name" }],
+  ["table", { render: renderTable, refreshSeconds: 30, section: "tables" }],
   ["replication", { render: renderReplication, refreshSeconds: 30 }],
 ]);
+const LATE_ANSWER_MILLIS = 4000;
+const REQUEST_TIMEOUT_MILLIS = 35000;
 const FILTER_DELAY_MILLIS = 300;
 /** Longer than the time between aiming at a button and clicking it. */
 const MOVED_BUTTON_DELAY_MILLIS = 1500;
@@ -23,6 +28,7 @@ const [navigation, identity, logout, errorBanner, login, filter, content] = [
   "content",
 ].map((id) => document.getElementById(id));
 let refreshTimer;
+let filterTimer;
 let refreshCount = 0;
 let shownQueries = [];
 
@@ -31,6 +37,7 @@ async function callApi(path, parameters) {
     method: "POST",
     headers: { "X-Nyala-Page": "1" },
     body: new URLSearchParams(parameters),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   }).catch(() => {
     throw new Error("This node does not answer. The page shows its last answer.");
   });
@@ -61,61 +68,97 @@ function findCancelButtons() {
 }
 
 /** Briefly disables each Cancel button whose row has just shown another query's button. */
-function disableMovedButtons(oldButtons) {
+function updateContent(nodes) {
+  const oldButtons = new Map([...findCancelButtons()].map(([rowIndex, button]) => [rowIndex, button.cloneNode()]));
+  patchChildren(content, nodes.filter(Boolean));
   for (const [rowIndex, button] of findCancelButtons()) {
     const oldButton = oldButtons.get(rowIndex);
     if (oldButton && (oldButton.disabled || oldButton.dataset.cancel !== button.dataset.cancel)) {
       button.disabled = true;
-      setTimeout(() => (button.disabled = false), MOVED_BUTTON_DELAY_MILLIS);
+      clearTimeout(button.enablingTimer);
+      button.enablingTimer = setTimeout(() => (button.disabled = false), MOVED_BUTTON_DELAY_MILLIS);
     }
   }
 }
 
-function showPage(name, page, answer) {
-  [navigation.hidden, filter.hidden, login.hidden] = [false, !page.filter, true];
-  filter.placeholder = page.filter ?? "";
-  identity.textContent = `${answer.user} on ${answer.node}`;
-  for (const link of navigation.querySelectorAll("a")) {
-    link.ariaCurrent = link.hash === `#${page.section ?? name}` ? "page" : null;
+/** Returns [page name, argument, schema name] from the location. The argument of a list is its filter. */
+function parseLocation() {
+  try {
+    return (location.hash.slice(1) || "overview").split("/").map(decodeURIComponent);
+  } catch {
+    return [""];
   }
-  const scrollTop = content.querySelector(".scroll")?.scrollTop;
+}
+
+function showNavigation(name) {
+  const page = PAGES.get(name);
+  [navigation.hidden, filter.hidden, login.hidden] = [false, !page?.filter, true];
+  filter.placeholder = page?.filter ?? "";
+  for (const link of navigation.querySelectorAll("a")) {
+    link.ariaCurrent = link.hash === `#${page?.section ?? name}` ? "page" : null;
+  }
+}
+
+function showPage(name, answer) {
+  showNavigation(name);
+  identity.textContent = `${answer.user} on ${answer.node}`;
   if (name === "queries") {
     // No row moves under the pointer.
     shownQueries = content.matches(":hover") ? keepRowOrder(shownQueries, answer.content) : answer.content;
   }
-  const oldButtons = findCancelButtons();
-  content.replaceChildren(...page.render(name === "queries" ? shownQueries : answer.content).filter(Boolean));
-  disableMovedButtons(oldButtons);
-  content.querySelector(".scroll")?.scrollTo(0, scrollTop);
+  updateContent(PAGES.get(name).render(name === "queries" ? shownQueries : answer.content));
+}
+
+function showMissingPage(name, message) {
+  const section = PAGES.get(name)?.section ?? "overview";
+  showError("");
+  showNavigation(name);
+  updateContent([
+    createCard("Not found", createElement("p", {}, message), createLink(`#${section}`, `Go to the ${section}`)),
+  ]);
 }
 
 /** Shows the page that the location names, and schedules its next refresh. A later call supersedes this one. */
 async function refreshPage() {
   clearTimeout(refreshTimer);
   const refreshIndex = ++refreshCount;
-  const [requestedName, argument] = location.hash.slice(1).split("/");
-  const name = PAGES.has(requestedName) ? requestedName : "overview";
-  const page = PAGES.get(name);
-  const result = await callApi("page", {
-    page: name,
-    argument: argument ? decodeURIComponent(argument) : filter.value,
-  }).catch((error) => error);
+  const [name, argument = "", schemaName = ""] = parseLocation();
+  if (!PAGES.has(name)) {
+    showMissingPage(name, "This link names no page.");
+    return;
+  }
+  refreshTimer = setTimeout(() => showError("Waiting for an answer. The page shows the last one."), LATE_ANSWER_MILLIS);
+  const result = await callApi("page", { page: name, argument, schema: schemaName }).catch((error) => error);
   if (refreshIndex !== refreshCount) {
     return;
   }
+  clearTimeout(refreshTimer);
   if (result.status === 401) {
     showError("");
     showLogin();
     return;
   }
-  showError(result instanceof Error ? result.message : "");
-  if (!(result instanceof Error)) {
-    showPage(name, page, result);
+  if (result.status === 404) {
+    showMissingPage(name, result.message);
+    return;
   }
-  const isFinal = name === "query" && result.content?.state !== "running";
+  const hasFailed = result instanceof Error;
+  showError(hasFailed ? result.message : "");
+  if (!hasFailed) {
+    showPage(name, result);
+  }
+  const isFinal = !hasFailed && name === "query" && result.content.state !== "running";
   if (!isFinal && !document.hidden) {
-    refreshTimer = setTimeout(refreshPage, page.refreshSeconds * 1000);
+    refreshTimer = setTimeout(refreshPage, PAGES.get(name).refreshSeconds * 1000);
   }
+}
+
+function openLocation() {
+  clearTimeout(filterTimer);
+  filter.value = parseLocation()[1] ?? "";
+  shownQueries = [];
+  content.replaceChildren();
+  refreshPage();
 }
 
 function runAction(path, parameters) {
@@ -135,15 +178,13 @@ content.addEventListener("click", ({ target, detail: clickCount }) => {
   }
 });
 filter.addEventListener("input", () => {
-  shownQueries = [];
-  clearTimeout(refreshTimer);
-  refreshTimer = setTimeout(refreshPage, FILTER_DELAY_MILLIS);
+  history.replaceState(null, "", `#${parseLocation()[0]}/${encodeURIComponent(filter.value)}`);
+  clearTimeout(filterTimer);
+  filterTimer = setTimeout(() => {
+    shownQueries = [];
+    refreshPage();
+  }, FILTER_DELAY_MILLIS);
 });
-window.addEventListener("hashchange", () => {
-  filter.value = "";
-  shownQueries = [];
-  content.replaceChildren();
-  refreshPage();
-});
+window.addEventListener("hashchange", openLocation);
 document.addEventListener("visibilitychange", () => document.hidden || !login.hidden || refreshPage());
-refreshPage();
+openLocation();

@@ -23,27 +23,28 @@ function describeService(service) {
   return ["good", service.role === "health" ? "running" : service.leader ? "leader" : "follower"];
 }
 
-function createBanners({ services, workers }) {
+function createBanners({ services, workers, read_problem: readProblem }) {
   const replicas = services.filter((service) => service.role === "catalog");
   const silentCount = replicas.filter((replica) => !replica.answered).length;
   const deadCount = workers.filter((worker) => worker.state === "dead").length;
   const hasLeader = replicas.some((replica) => replica.leader);
   return [
+    readProblem && dom.createBanner("bad", `Reads fail: ${readProblem}.`),
     !services.some((service) => service.role === "health" && service.answered) &&
-      dom.createBanner(
-        "bad",
-        "The health service is down. Queries keep running, but no worker is marked dead and new workers cannot join.",
-      ),
+      dom.createBanner("bad", "The health service is down. No worker is marked dead and new workers cannot join."),
     !hasLeader &&
       dom.createBanner(
         "bad",
-        "The catalog service is down. Reads keep running; writes and schema changes are refused.",
+        `The catalog service is down. Writes and schema changes are refused${readProblem ? "" : "; reads do not need it"}.`,
       ),
     hasLeader &&
       silentCount > 0 &&
       dom.createBanner("warning", "A catalog replica is down. If another one fails, writes stop."),
     deadCount > 0 &&
-      dom.createBanner("warning", `${deadCount} of ${workers.length} workers ${deadCount === 1 ? "is" : "are"} dead.`),
+      dom.createBanner("warning", [
+        `${deadCount} of ${workers.length} workers ${deadCount === 1 ? "is" : "are"} dead. `,
+        dom.createLink("#replication", "See the tables at risk."),
+      ]),
   ];
 }
 
@@ -73,18 +74,18 @@ export function renderOverview(overview) {
   const workerColumns = [
     ["Name", (worker) => worker.name],
     ["State", (worker) => dom.createLabel(...describeWorker(worker))],
-    ["Rack", (worker) => worker.rack],
-    ["Address", (worker) => worker.address],
+    ["Rack", (worker) => worker.rack, "optional"],
+    ["Address", (worker) => worker.address, "optional"],
     ["Metadata lag", formatLag, "number"],
     ["Load", (worker) => (worker.answered ? dom.formatCount(worker.load) : ""), "number"],
-    ["Queries", (worker) => dom.formatCount(worker.running_query_count), "number"],
-    ["Connections", (worker) => dom.formatCount(worker.connection_count), "number"],
-    ["Query memory", (worker) => dom.formatBytes(worker.query_memory_bytes), "number"],
+    ["Queries", (worker) => dom.formatCount(worker.running_query_count), "number optional"],
+    ["Connections", (worker) => dom.formatCount(worker.connection_count), "number optional"],
+    ["Query memory", (worker) => dom.formatBytes(worker.query_memory_bytes), "number optional"],
   ];
   const serviceColumns = [
     ["Service", (service) => service.name ?? service.role],
     ["State", (service) => dom.createLabel(...describeService(service))],
-    ["Address", (service) => service.address],
+    ["Address", (service) => service.address, "optional"],
     ["Metadata lag", formatLag, "number"],
   ];
   return [
@@ -119,7 +120,11 @@ export function renderOverview(overview) {
     dom.createCard(
       "Workers",
       dom.createElement("div", { class: "cells" }, cells),
-      dom.createElement("div", { class: "scroll" }, dom.createTable(workerColumns, workers, "No worker has joined.")),
+      dom.createElement(
+        "div",
+        { class: "scroll" },
+        dom.createTable(workerColumns, workers, "No worker has joined.", (worker) => worker.name),
+      ),
     ),
     dom.createCard("Services", dom.createTable(serviceColumns, services, "")),
   ];

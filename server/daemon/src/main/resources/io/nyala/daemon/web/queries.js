@@ -2,7 +2,7 @@ import { createTimeline } from "./charts.js";
 import * as dom from "./dom.js";
 
 const MAX_ROW_COUNT = 200;
-const STATE_CLASSES = { running: "color-0", finished: "good", failed: "bad", canceled: "warning" };
+const STATE_CLASSES = { running: "color-0", finished: "good", failed: "bad", canceled: "warning", unknown: "muted" };
 
 function createState(query) {
   return dom.createElement(
@@ -20,49 +20,94 @@ function createCancelButton(query) {
 
 /** Returns queries in the row order of shownQueries, followed by the new ones. A row that has left the list stays. */
 export function keepRowOrder(shownQueries, queries) {
-  const queriesById = new Map([...shownQueries, ...queries].map((query) => [query.query_id, query]));
+  const formerQueries = shownQueries.map((query) =>
+    query.state === "running" ? { ...query, state: "unknown" } : query,
+  );
+  const queriesById = new Map([...formerQueries, ...queries].map((query) => [query.query_id, query]));
   return [...queriesById.values()].slice(0, MAX_ROW_COUNT);
+}
+
+/** A statement that has not finished has figures only from its last sample, so a zero means that there is none. */
+function formatMeasurement(query, value, format) {
+  return value || query.state === "finished" ? format(value ?? 0) : "–";
+}
+
+function formatNanos(nanos) {
+  return dom.formatMillis(nanos / 1e6);
+}
+
+function createOperatorTable(steps) {
+  const totalNanos = steps.reduce((sum, step) => sum + (step.nanos ?? 0), 0);
+  const maxNanos = Math.max(1, ...steps.map((step) => step.nanos ?? 0));
+  const columns = [
+    [
+      "Time",
+      (step) => "nanos" in step && dom.createLabel(step.nanos === maxNanos ? "slowest" : "", formatNanos(step.nanos)),
+      "number",
+    ],
+    [
+      "Share",
+      (step) => "nanos" in step && dom.createElement("progress", { value: step.nanos, max: totalNanos }),
+      "optional",
+    ],
+    ["Rows", (step) => dom.formatCount(step.row_count), "number"],
+    ["Operator", (step) => dom.createElement("pre", {}, step.text), "operator"],
+  ];
+  return dom.createTable(columns, steps, "");
 }
 
 export function renderQueries(queries) {
   const columns = [
-    ["Start", (query) => dom.formatTime(query.start_time / 1000)],
+    ["Start", (query) => dom.formatTime(query.start_time / 1000), "optional"],
     ["State", createState],
-    ["User", (query) => query.user_name],
-    [
-      "Statement",
-      (query) => dom.createElement("a", { href: `#query/${encodeURIComponent(query.query_id)}` }, query.text),
-      "statement",
-    ],
+    ["User", (query) => query.user_name, "optional"],
+    ["Statement", (query) => dom.createLink(`#query/${encodeURIComponent(query.query_id)}`, query.text), "statement"],
     ["Duration", (query) => dom.formatMillis(query.elapsed_ms), "number"],
-    ["Rows scanned", (query) => dom.formatCount(query.scanned_row_count), "number"],
-    ["Nodes", (query) => dom.formatCount(query.node_count), "number"],
-    ["Attempts", (query) => dom.formatCount(query.attempt_count), "number"],
+    ["Rows scanned", (query) => formatMeasurement(query, query.scanned_row_count, dom.formatCount), "number optional"],
+    ["Nodes", (query) => dom.formatCount(query.node_count), "number optional"],
+    ["Attempts", (query) => dom.formatCount(query.attempt_count), "number optional"],
     ["", createCancelButton],
   ];
-  return [dom.createCard("Running and recent statements", dom.createTable(columns, queries, "No statement matches."))];
+  const totalCount = Math.max(0, ...queries.map((query) => query.total_count));
+  return [
+    dom.createCard(
+      "Running and recent statements",
+      dom.createTable(columns, queries, "No statement matches.", (query) => query.query_id),
+      totalCount > queries.length &&
+        dom.createElement(
+          "p",
+          { class: "muted" },
+          `These are ${queries.length} of ${dom.formatCount(totalCount)} statements. The filter searches all of them.`,
+        ),
+    ),
+  ];
 }
 
 export function renderQuery(query) {
-  const formatNanos = (nanos) => dom.formatMillis((nanos ?? 0) / 1e6);
+  const formatDuration = (nanos) => formatMeasurement(query, nanos, formatNanos);
+  const formatCount = (count) => formatMeasurement(query, count, dom.formatCount);
   const figures = dom.createFigures({
     State: [createState(query), " ", createCancelButton(query)],
-    Duration: formatNanos(query.elapsed_nanos),
-    Fence: formatNanos(query.fence_nanos),
-    Planning: formatNanos(query.planning_nanos),
-    Queued: formatNanos(query.queued_nanos),
-    Execution: formatNanos(query.execution_nanos),
-    CPU: formatNanos(query.cpu_nanos),
-    "Rows scanned": dom.formatCount(query.scanned_row_count ?? 0),
-    Nodes: dom.formatCount(query.node_count ?? 0),
-    Attempts: dom.formatCount(query.attempt_count ?? 0),
+    Duration: formatDuration(query.elapsed_nanos),
+    Fence: formatDuration(query.fence_nanos),
+    Planning: formatDuration(query.planning_nanos),
+    Queued: formatDuration(query.queued_nanos),
+    Execution: formatDuration(query.execution_nanos),
+    CPU: formatDuration(query.cpu_nanos),
+    "Rows scanned": formatCount(query.scanned_row_count),
+    Nodes: formatCount(query.node_count),
+    Attempts: formatCount(query.attempt_count),
   });
   return [
     query.error_message && dom.createBanner("bad", `${query.sql_state}: ${query.error_message}`),
     dom.createCard(`${query.query_id}, by ${query.user_name} at ${dom.formatTime(query.start_micros / 1000)}`, figures),
     dom.createCard("Statement", dom.createElement("pre", {}, query.text)),
+    query.plan &&
+      dom.createCard(
+        query.state === "finished" ? "Operators" : "Operators, at the last sample",
+        createOperatorTable(query.plan),
+      ),
     query.timeline?.length > 0 &&
       dom.createCard("Fragments per node, from the start of dispatch", createTimeline(query.timeline)),
-    query.plan && dom.createCard("Plan", dom.createElement("pre", {}, query.plan.join("\n"))),
   ];
 }

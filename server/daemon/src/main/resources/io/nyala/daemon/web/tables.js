@@ -1,36 +1,35 @@
 import * as dom from "./dom.js";
 
-export function renderTables(tables) {
-  const columns = [
-    ["Table", (table) => `${table.schema_name}.${table.table_name}`],
-    ["Owner", (table) => table.owner],
-    ["Partitioned by", (table) => table.partition_key.join(", ")],
-    ["Files", (table) => dom.formatCount(table.file_count), "number"],
-    ["Rows", (table) => dom.formatCount(table.row_count), "number"],
-    ["Size", (table) => dom.formatBytes(table.size_bytes), "number"],
-  ];
-  const totalCount = tables[0]?.table_count ?? 0;
-  const title =
-    totalCount > tables.length
-      ? `The largest ${tables.length} of ${dom.formatCount(totalCount)} tables`
-      : "Tables by size";
-  return [dom.createCard(title, dom.createTable(columns, tables, "No table that you may read matches."))];
+const TABLE_COLUMN = [
+  "Table",
+  (table) =>
+    dom.createLink(
+      `#table/${encodeURIComponent(table.table_name)}/${encodeURIComponent(table.schema_name)}`,
+      getQualifiedName(table),
+    ),
+  "name",
+];
+const FILES_COLUMN = ["Files", (row) => dom.formatCount(row.file_count), "number"];
+const ROWS_COLUMN = ["Rows", (row) => dom.formatCount(row.row_count), "number optional"];
+const SIZE_COLUMN = ["Size", (row) => dom.formatBytes(row.size_bytes), "number"];
+
+function getQualifiedName(table) {
+  return `${table.schema_name}.${table.table_name}`;
 }
 
-export function renderReplication(groups) {
+function createReplicaCount({ live_replica_count: count }) {
+  return dom.createLabel(["bad", "warning", "warning"][count] ?? "good", count);
+}
+
+/** Returns title, or else says how many rows of the total a list shows. */
+function formatListTitle(title, rows, adjective, noun) {
+  const totalCount = rows[0]?.total_count ?? 0;
+  return totalCount > rows.length ? `The ${adjective} ${rows.length} of ${dom.formatCount(totalCount)} ${noun}` : title;
+}
+
+function createReplicationBanners(groups) {
   const countFiles = (replicaCount) =>
     groups.find((group) => group.live_replica_count === replicaCount)?.file_count ?? 0;
-  const columns = [
-    [
-      "Live replicas",
-      (group) =>
-        dom.createLabel(["bad", "warning", "warning"][group.live_replica_count] ?? "good", group.live_replica_count),
-    ],
-    ["Files", (group) => dom.formatCount(group.file_count), "number"],
-    ["Size", (group) => dom.formatBytes(group.size_bytes), "number"],
-    ["Tables", (group) => dom.formatCount(group.table_count), "number"],
-    ["For example", (group) => group.example_table],
-  ];
   const reducedCount = countFiles(1) + countFiles(2);
   return [
     countFiles(0) > 0 &&
@@ -43,12 +42,85 @@ export function renderReplication(groups) {
         "warning",
         `Files with fewer than three live replicas: ${dom.formatCount(reducedCount)}. They are copied after the repair delay, if other workers are alive.`,
       ),
-    groups.length > 0 &&
-      groups[0].live_replica_count >= 3 &&
-      dom.createBanner("good", "Every file has three live replicas."),
+    groups[0]?.live_replica_count >= 3 && dom.createBanner("good", "Every file has three live replicas."),
+  ];
+}
+
+export function renderTables(tables) {
+  const columns = [
+    TABLE_COLUMN,
+    ["Owner", (table) => table.owner, "optional"],
+    ["Partitioned by", (table) => table.partition_key.join(", "), "optional"],
+    FILES_COLUMN,
+    ROWS_COLUMN,
+    SIZE_COLUMN,
+  ];
+  return [
+    dom.createCard(
+      formatListTitle("Tables by size", tables, "largest", "tables"),
+      dom.createTable(columns, tables, "No table that you may read matches.", getQualifiedName),
+    ),
+  ];
+}
+
+export function renderTable({ table, columns, partitions, groups }) {
+  const definitionColumns = [
+    ["Name", (column) => column.name, "name"],
+    ["Type", (column) => column.type, "name"],
+    ["Nullable", (column) => (column.nullable ? "yes" : "no"), "optional"],
+    ["Partition key", (column) => (column.partition_key ? "yes" : "")],
+  ];
+  return [
+    ...createReplicationBanners(groups),
+    dom.createCard(
+      getQualifiedName(table),
+      dom.createFigures({
+        Owner: table.owner,
+        Rows: dom.formatCount(table.row_count),
+        Files: dom.formatCount(table.file_count),
+        Size: dom.formatBytes(table.size_bytes),
+      }),
+    ),
+    dom.createCard("Columns", dom.createTable(definitionColumns, columns, "")),
+    dom.createCard(
+      "Replication",
+      dom.createTable([["Live replicas", createReplicaCount], FILES_COLUMN, SIZE_COLUMN], groups, "It has no files."),
+    ),
+    table.partition_key.length > 0 &&
+      dom.createCard(
+        formatListTitle("Partitions by size", partitions, "largest", "partitions"),
+        dom.createTable(
+          [["Partition", (row) => row.partition, "name"], FILES_COLUMN, ROWS_COLUMN, SIZE_COLUMN],
+          partitions,
+          "It has no partitions.",
+          (row) => row.partition,
+        ),
+      ),
+  ];
+}
+
+export function renderReplication({ groups, tables }) {
+  const groupColumns = [
+    ["Live replicas", createReplicaCount],
+    FILES_COLUMN,
+    SIZE_COLUMN,
+    ["Tables", (group) => dom.formatCount(group.table_count), "number"],
+  ];
+  return [
+    ...createReplicationBanners(groups),
     dom.createCard(
       "Files of the tables that you may read",
-      dom.createTable(columns, groups, "There are no files yet."),
+      dom.createTable(groupColumns, groups, "There are no files yet."),
     ),
+    tables.length > 0 &&
+      dom.createCard(
+        formatListTitle("Tables at risk", tables, "worst", "tables at risk"),
+        dom.createTable(
+          [TABLE_COLUMN, ["Fewest replicas", createReplicaCount], FILES_COLUMN.with(0, "Files at risk"), SIZE_COLUMN],
+          tables,
+          "",
+          getQualifiedName,
+        ),
+      ),
   ];
 }

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import io.nyala.cli.cluster.ClusterDirectory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,17 +22,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Tests the web page's access rules over HTTP, and the page itself in Chromium. Screenshots go to target. */
+/** Tests the web page's access rules over HTTPS, and the page itself in Chromium. Screenshots go to target. */
 @Timeout(180)
 class WebPageTest {
     private static final Path MODULE_DIRECTORY = Path.of(System.getProperty("nyala.home"), "testing", "harness");
-    private static final HttpClient CLIENT = HttpClient.newHttpClient();
 
     private static LocalCluster cluster;
+    private static WebClient web;
 
     @BeforeAll
-    static void startCluster(@TempDir Path directory) throws SQLException {
+    static void startCluster(@TempDir Path directory) throws Exception {
+        new ClusterDirectory(directory).createCertificate();
         cluster = LocalCluster.start(directory, 3);
+        web = new WebClient(cluster);
         cluster.executeSql(1, "CREATE ROLE analyst LOGIN PASSWORD 'analyst-password'");
         cluster.executeSql(1, "CREATE TABLE \"<b>cargo</b>\" (id bigint, part bigint) PARTITIONED BY (part)");
         cluster.executeSql(
@@ -49,6 +48,7 @@ class WebPageTest {
     }
 
     @Test
+    @Timeout(360)
     void worksInABrowser() throws Exception {
         Path scriptDirectory = MODULE_DIRECTORY.resolve("src/test/browser");
         Optional<Path> chromium = Arrays.stream(System.getenv("PATH").split(":", -1))
@@ -71,8 +71,12 @@ class WebPageTest {
         builder.environment()
                 .putAll(Map.of(
                         "CHROMIUM", chromium.get().toString(),
-                        "WORKER_URL", getUrl("worker-1"),
-                        "CATALOG_URL", getUrl("catalog-1"),
+                        "WORKER_URL", web.getUrl("worker-1"),
+                        "CATALOG_URL", web.getUrl("catalog-1"),
+                        "CATALOG_PID",
+                                Long.toString(cluster.findProcess("catalog-1")
+                                        .orElseThrow()
+                                        .pid()),
                         "ADMIN_PASSWORD", cluster.getAdminPassword(),
                         "SCREENSHOT_DIRECTORY",
                                 MODULE_DIRECTORY.resolve("target/screenshots").toString()));
@@ -85,26 +89,26 @@ class WebPageTest {
     @Test
     void refusesMissingAlteredAndOutdatedLogins() throws Exception {
         cluster.executeSql(0, "CREATE ROLE visitor LOGIN PASSWORD 'first'");
-        String cookie = logIn("visitor", "first");
-        assertThat(post("page", "page=overview", cookie).statusCode()).isEqualTo(200);
-        assertThat(post("page", "page=overview", "other=1").statusCode()).isEqualTo(401);
+        String cookie = web.logIn("visitor", "first");
+        assertThat(web.post("page", "page=overview", cookie).statusCode()).isEqualTo(200);
+        assertThat(web.post("page", "page=overview", "other=1").statusCode()).isEqualTo(401);
         String adminCookie = cookie.replace(encodeHex("visitor"), encodeHex("analyst"));
-        assertThat(post("page", "page=overview", adminCookie).statusCode()).isEqualTo(401);
+        assertThat(web.post("page", "page=overview", adminCookie).statusCode()).isEqualTo(401);
         cluster.executeSql(1, "ALTER ROLE visitor PASSWORD 'second'");
-        assertThat(post("page", "page=overview", cookie).statusCode()).isEqualTo(401);
+        assertThat(web.post("page", "page=overview", cookie).statusCode()).isEqualTo(401);
     }
 
     @Test
     void logoutEndsTheLoginOnEveryNode() throws Exception {
-        String cookie = logIn("analyst", "analyst-password");
-        String otherCookie = logIn("analyst", "analyst-password");
-        assertThat(post("worker-2", "page", "page=overview", cookie).statusCode())
+        String cookie = web.logIn("analyst", "analyst-password");
+        String otherCookie = web.logIn("analyst", "analyst-password");
+        assertThat(web.post("worker-2", "page", "page=overview", cookie).statusCode())
                 .isEqualTo(200);
-        assertThat(post("catalog-1", "logout", "", cookie).statusCode()).isEqualTo(200);
+        assertThat(web.post("catalog-1", "logout", "", cookie).statusCode()).isEqualTo(200);
         for (String nodeName : List.of("worker-1", "worker-2", "catalog-1")) {
-            assertThat(post(nodeName, "page", "page=overview", cookie).statusCode())
+            assertThat(web.post(nodeName, "page", "page=overview", cookie).statusCode())
                     .isEqualTo(401);
-            assertThat(post(nodeName, "page", "page=overview", otherCookie).statusCode())
+            assertThat(web.post(nodeName, "page", "page=overview", otherCookie).statusCode())
                     .isEqualTo(200);
         }
     }
@@ -116,21 +120,24 @@ class WebPageTest {
                                 0, "SELECT min(query_id) FROM system.queries WHERE text LIKE 'SELECT count(DISTINCT%'")
                         .getFirst()
                         .getFirst();
-        assertThat(post("page", form, logIn("admin", cluster.getAdminPassword()))
+        assertThat(web.post("page", form, web.logIn("admin", cluster.getAdminPassword()))
                         .body())
                 .contains("cargo");
-        assertThat(post("page", form, logIn("analyst", "analyst-password")).statusCode())
+        assertThat(web.post("page", form, web.logIn("analyst", "analyst-password"))
+                        .statusCode())
                 .isEqualTo(404);
     }
 
     @Test
     void omitsItsOwnStatements() throws Exception {
         cluster.executeSql(0, "SELECT 'listed'");
-        String cookie = logIn("admin", cluster.getAdminPassword());
-        post("page", "page=replication", cookie);
-        assertThat(post("page", "page=queries", cookie).body())
+        String cookie = web.logIn("admin", cluster.getAdminPassword());
+        web.post("page", "page=replication", cookie);
+        assertThat(web.post("page", "page=queries", cookie).body())
                 .contains("SELECT 'listed'")
-                .doesNotContain("example_table", "concat_ws");
+                .doesNotContain("live_replica_count", "concat_ws");
+        assertThat(cluster.executeSql(0, "SELECT text FROM system.queries WHERE text ~ 'system[.]files'"))
+                .isEmpty();
     }
 
     @Test
@@ -143,31 +150,5 @@ class WebPageTest {
 
     private static String encodeHex(String text) {
         return HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
-    }
-
-    private static String getUrl(String name) {
-        return cluster.getDirectory().getHttpUrl(cluster.getNode(name));
-    }
-
-    private static String logIn(String userName, String password) throws Exception {
-        return post("login", "user=" + userName + "&password=" + password, "other=1")
-                .headers()
-                .firstValue("Set-Cookie")
-                .orElseThrow()
-                .split(";", 2)[0];
-    }
-
-    private static HttpResponse<String> post(String path, String form, String cookie) throws Exception {
-        return post("worker-1", path, form, cookie);
-    }
-
-    private static HttpResponse<String> post(String nodeName, String path, String form, String cookie)
-            throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(getUrl(nodeName) + "/api/" + path))
-                .header("X-Nyala-Page", "1")
-                .header("Cookie", cookie)
-                .POST(HttpRequest.BodyPublishers.ofString(form))
-                .build();
-        return CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
     }
 }
