@@ -22,7 +22,7 @@ public final class DataOptions {
         return new FreightData(seed, scale > 0 ? scale : configuration.getScale(), configuration.hasAllTables());
     }
 
-    int getWorkerCount() {
+    public int getWorkerCount() {
         return workerCount > 0 ? workerCount : configuration.getWorkerCount();
     }
 }

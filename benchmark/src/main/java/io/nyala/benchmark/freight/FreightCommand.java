@@ -10,6 +10,7 @@ import io.nyala.benchmark.freight.driver.RunRecord;
 import io.nyala.benchmark.freight.driver.RunReport;
 import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
+import io.nyala.benchmark.freight.peer.CacheCommand;
 import io.nyala.benchmark.freight.peer.CompareCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The freight workload: as one command on this machine, or as separate steps on several machines. */
-@Command(name = "freight", description = "The benchmark of the main job", subcommands = CompareCommand.class)
+@Command(
+        name = "freight",
+        description = "The benchmark of the main job",
+        subcommands = {CompareCommand.class, CacheCommand.class})
 public final class FreightCommand {
     private static final String URLS_DESCRIPTION = "A file with the SQL URL of one worker per line";
 

@@ -20,9 +20,13 @@ public record ExecutionStatistics(
 
     /** Returns the bytes that the operators have written to spill files. */
     public long getSpilledBytes() {
+        return sumCounter(SpillableRows.SPILLED_BYTES_COUNTER);
+    }
+
+    public long sumCounter(String counterName) {
         return fragments.stream()
                 .flatMap(fragment -> fragment.operators().stream())
-                .mapToLong(operator -> operator.counters().getOrDefault(SpillableRows.SPILLED_BYTES_COUNTER, 0L))
+                .mapToLong(operator -> operator.counters().getOrDefault(counterName, 0L))
                 .sum();
     }
 

@@ -6,6 +6,7 @@ import io.nyala.execution.ExecutionStatistics;
 import io.nyala.execution.ExecutionStatistics.FragmentStatistics;
 import io.nyala.execution.FragmentAssignment;
 import io.nyala.execution.QueryHandle;
+import io.nyala.execution.cache.AggregateCache;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.scan.ScanSplit;
@@ -137,6 +138,8 @@ final class HostedAttempt implements StreamListener {
         result.setCpuNanos(statistics.cpuNanos())
                 .setQueuedNanos(statistics.queuedNanos())
                 .setPeakMemoryBytes(statistics.peakMemoryBytes())
+                .setCachedFileCount(statistics.sumCounter(AggregateCache.CACHED_FILES_COUNTER))
+                .setRejectedFileCount(statistics.sumCounter(AggregateCache.REJECTED_FILES_COUNTER))
                 .setScannedRowCount(statistics.scannedRowCount());
         // The coordinator sums the spilled bytes from the counters of the operators.
         boolean includesOperators = isProfiled || statistics.getSpilledBytes() > 0;

@@ -1,5 +1,6 @@
 package io.nyala.worker;
 
+import com.google.protobuf.ByteString;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.function.EvaluationContext;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param fileTallies the files that all those nodes scan, by fragment id
  * @param backup null unless this is a backup scan for the node nodeIndex
  * @param writeId 0 unless the plan writes files
+ * @param aggregateKeys the cache keys of partial aggregates, by the id of their fact scan
  */
 public record NodeAssignment(
         long attemptId,
@@ -35,7 +37,8 @@ public record NodeAssignment(
         List<FileTally> fileTallies,
         @Nullable BackupSpec backup,
         List<FragmentWork> fragments,
-        Map<Integer, List<ScanSplit>> splitsByScanId) {
+        Map<Integer, List<ScanSplit>> splitsByScanId,
+        Map<Integer, ByteString> aggregateKeys) {
     /** @param receivers empty for the root fragment */
     public record FragmentWork(Fragment fragment, List<Endpoint> receivers, boolean isReplaceable) {}
 

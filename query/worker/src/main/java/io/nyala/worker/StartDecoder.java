@@ -65,7 +65,8 @@ public final class StartDecoder {
                         .toList(),
                 start.hasBackup() ? start.getBackup() : null,
                 fragments,
-                splits);
+                splits,
+                start.getAggregateKeysMap());
     }
 
     public static ScanSplit createSplit(

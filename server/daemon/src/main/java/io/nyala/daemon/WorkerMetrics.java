@@ -30,6 +30,10 @@ final class WorkerMetrics {
                 "Start messages received",
                 coordinator.getQueryRunner().getReceivedStartCount());
         metrics.addGauge("nyala_runnable_tasks", "Tasks that wait for a query thread", engine.getRunnableTaskCount());
+        metrics.addGauge(
+                "nyala_query_cache_bytes",
+                "Cached results and partial aggregates",
+                coordinator.getQueryRunner().getCacheBytes());
         metrics.addGauge("nyala_query_memory_bytes", "Memory that fragments have reserved", engine.getReservedBytes());
         metrics.addGauge(
                 "nyala_buffer_memory_bytes",

@@ -11,11 +11,16 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Compares each result with the expected rows of every committed state that the query may have read. */
 public final class AnswerChecker {
     static final String WRONG_ANSWER = "wrong answer";
+
+    /** The runs of one rate search send the same queries, whose expected rows are expensive to compute. */
+    private static final Map<List<Object>, Long> EXPECTED_DIGESTS = new ConcurrentHashMap<>();
 
     private final RunRecord run;
     private final FreightData data;
@@ -54,12 +59,17 @@ public final class AnswerChecker {
         }
     }
 
+    private long getExpectedDigest(FreightQuery query, int writeCount) {
+        return EXPECTED_DIGESTS.computeIfAbsent(
+                List.of(run.dataSeed(), run.scale(), run.hasAllTables(), query.sql(), writeCount),
+                _ -> computeDigest(query.expectedRows().apply(writeCount)));
+    }
+
     private QueryOutcome checkAnswer(QueryOutcome outcome) {
         FreightQuery query = FreightQuery.createQuery(data, outcome.queryClass(), outcome.seed());
         if (outcome.error() != null
                 || IntStream.rangeClosed(outcome.minWriteCount(), outcome.maxWriteCount())
-                        .anyMatch(writeCount ->
-                                computeDigest(query.expectedRows().apply(writeCount)) == outcome.resultDigest())) {
+                        .anyMatch(writeCount -> getExpectedDigest(query, writeCount) == outcome.resultDigest())) {
             return outcome;
         }
         System.out.printf(

@@ -86,6 +86,16 @@ public final class RunReport {
         return listErrors().filter(AnswerChecker.WRONG_ANSWER::equals).count();
     }
 
+    /** Returns the share of the queries whose seed an earlier query had. */
+    public double getRepeatedShare() {
+        return 1
+                - (double) run.queries().stream()
+                                .mapToLong(QueryOutcome::seed)
+                                .distinct()
+                                .count()
+                        / run.queries().size();
+    }
+
     public String formatSummary() {
         return "rate %.0f/s, %d queries, %d failed, %d wrong, p99 %.1f ms"
                 .formatted(

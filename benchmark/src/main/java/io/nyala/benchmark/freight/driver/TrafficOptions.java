@@ -3,6 +3,7 @@ package io.nyala.benchmark.freight.driver;
 import io.nyala.benchmark.freight.query.QueryClass;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The shape of one run's traffic. */
@@ -44,6 +45,28 @@ public final class TrafficOptions {
             split = ",",
             description = "Sends only these of ${COMPLETION-CANDIDATES}, each at its share of the rate")
     public List<QueryClass> classes = List.of(QueryClass.values());
+
+    @Option(
+            names = "--repeat-share",
+            description =
+                    "This share of the queries refreshes one of 1,000 standing queries, and the others share no cache"
+                            + " entry. Default: literals repeat only by chance")
+    public @Nullable Double repeatShare;
+
+    /** Returns these options with another rate and duration, and without a warm-up or a burst. */
+    public TrafficOptions withRate(double newRate, int newDurationSeconds) {
+        TrafficOptions options = new TrafficOptions();
+        options.rate = newRate;
+        options.durationSeconds = newDurationSeconds;
+        options.warmupSeconds = 0;
+        options.isReadOnly = isReadOnly;
+        options.sessionCount = sessionCount;
+        options.seed = seed;
+        options.settings = new ArrayList<>(settings);
+        options.classes = classes;
+        options.repeatShare = repeatShare;
+        return options;
+    }
 
     /** Returns the time by which queryCount queries are expected to have arrived. */
     double getArrivalSeconds(double queryCount) {

@@ -28,6 +28,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class WorkloadDriver {
     private static final int DASHBOARD_BURST_SIZE = 4;
+    private static final int STANDING_QUERY_COUNT = 1000;
     /** A session that waits this long for a byte gives up its query and its connection. */
     private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
     /** The workload specifies that a sweep runs on every node, as 5,000 or more instances. */
@@ -172,12 +173,22 @@ public final class WorkloadDriver {
                     break;
                 }
                 for (int index = 0; index < burstSize; index++) {
-                    arrivals.add(new Arrival(seconds, queryClass, random.nextLong()));
+                    arrivals.add(new Arrival(seconds, queryClass, chooseSeed(queryClass, random.nextLong())));
                 }
             }
         }
         arrivals.sort(Comparator.comparingDouble(Arrival::seconds));
         return arrivals;
+    }
+
+    /** Returns the seed of one of the standing queries of queryClass with probability repeatShare, or else freshSeed. */
+    private long chooseSeed(QueryClass queryClass, long freshSeed) {
+        SplittableRandom random = new SplittableRandom(~freshSeed);
+        if (options.repeatShare == null || random.nextDouble() >= options.repeatShare) {
+            return freshSeed;
+        }
+        long standingIndex = random.nextLong(Math.round(STANDING_QUERY_COUNT * queryClass.getShare()));
+        return options.seed + (long) queryClass.ordinal() * STANDING_QUERY_COUNT + standingIndex;
     }
 
     private QueryOutcome runQuery(Arrival arrival, long dueNanos) {
@@ -191,6 +202,10 @@ public final class WorkloadDriver {
         if (arrival.queryClass() == QueryClass.SWEEP && data.hasAllTables) {
             sql = "SET LOCAL instances_per_node = %d; SET LOCAL node_opening_micros = 0; %s"
                     .formatted(SWEEP_INSTANCES_PER_NODE, sql);
+        }
+        if (options.repeatShare != null) {
+            // Some templates have few distinct literals, so without a tag most fresh queries would repeat too.
+            sql = "SET LOCAL query_cache_tag = '" + runId + " " + arrival.seed() + "'; " + sql;
         }
         int minWriteCount = 0;
         int workerIndex = -1;

@@ -9,7 +9,6 @@ import io.nyala.benchmark.freight.driver.WorkloadDriver.Target;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +49,8 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--measure", split = ",", description = "Any of ${COMPLETION-CANDIDATES}; default all")
     private List<Measurement> measurements = List.of(Measurement.values());
 
-    @Option(names = "--rounds", description = "Default ${DEFAULT-VALUE}")
-    private int roundCount = 3;
-
-    @Option(names = "--first-rate", description = "Where an engine's search starts, such as Trino=50; default --rate")
-    private Map<String, Double> firstRates = new LinkedHashMap<>();
+    @Mixin
+    private Rounds rounds = new Rounds();
 
     @Override
     public Integer call() throws Exception {
@@ -83,14 +79,17 @@ public final class CompareCommand implements Callable<Integer> {
     }
 
     private void compareRates(FreightData data, Map<String, Target> targets) throws Exception {
+        traffic.isReadOnly = true;
         Map<String, Callable<Double>> probes = new LinkedHashMap<>();
         for (Map.Entry<String, Target> engine : targets.entrySet()) {
-            double firstRate = firstRates.getOrDefault(engine.getKey(), traffic.rate);
-            RateSearch search = new RateSearch(data, engine.getKey(), engine.getValue(), traffic, firstRate);
+            RateSearch search = rounds.createSearch(
+                    engine.getKey(),
+                    traffic,
+                    options -> new WorkloadDriver(data, engine.getValue(), List.of(), options));
             search.warmUpEngine();
             probes.put(engine.getKey(), search::findHighestRate);
         }
-        runRounds("highest queries/s", "%.0f", probes);
+        rounds.runProbes("highest queries/s", "%.0f", probes);
     }
 
     private void compareLookups(FreightData data, Map<String, Target> targets) throws Exception {
@@ -101,20 +100,6 @@ public final class CompareCommand implements Callable<Integer> {
             lookups.measureMedianMillis(engine.getValue(), duration);
             probes.put(engine.getKey(), () -> lookups.measureMedianMillis(engine.getValue(), duration));
         }
-        runRounds("one-partition aggregate, p50 ms", "%.2f", probes);
-    }
-
-    /** Calls the engines' probes alternately, and prints each engine's figures. */
-    private void runRounds(String label, String format, Map<String, Callable<Double>> probes) throws Exception {
-        Map<String, List<String>> figuresByEngine = new LinkedHashMap<>();
-        for (int round = 0; round < roundCount; round++) {
-            for (Map.Entry<String, Callable<Double>> probe : probes.entrySet()) {
-                figuresByEngine
-                        .computeIfAbsent(probe.getKey(), _ -> new ArrayList<>())
-                        .add(format.formatted(probe.getValue().call()));
-            }
-        }
-        figuresByEngine.forEach(
-                (name, figures) -> System.out.printf("%-7s %s: %s%n", name, label, String.join(", ", figures)));
+        rounds.runProbes("one-partition aggregate, p50 ms", "%.2f", probes);
     }
 }

@@ -58,6 +58,7 @@ public record AttemptProfile(
             info.setInstanceCount(info.getInstanceCount() + statistics.getInstanceCount())
                     .setCpuNanos(info.getCpuNanos() + statistics.getCpuNanos())
                     .setScannedRowCount(info.getScannedRowCount() + statistics.getScannedRowCount())
+                    .setCachedFileCount(info.getCachedFileCount() + statistics.getCachedFileCount())
                     .setSpilledByteCount(
                             info.getSpilledByteCount() + sumCounter(statistics, SpillableRows.SPILLED_BYTES_COUNTER))
                     .setPeakMemoryBytes(Math.max(info.getPeakMemoryBytes(), statistics.getPeakMemoryBytes()))

@@ -70,7 +70,8 @@ public final class AttemptRuntime {
                 processorCount,
                 request.options().nodeOpeningMicros() * 1000L,
                 request.allowsRepeatedWork(),
-                random);
+                random,
+                request.cachedAggregates().affinities());
     }
 
     /** Returns the connection that carries payload, or null after releasing payload if worker is marked dead (P4). */

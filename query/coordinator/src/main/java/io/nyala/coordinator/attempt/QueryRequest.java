@@ -1,5 +1,6 @@
 package io.nyala.coordinator.attempt;
 
+import io.nyala.coordinator.cache.CachedAggregates;
 import io.nyala.function.EvaluationContext;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.DataFile;
@@ -25,7 +26,8 @@ public record QueryRequest(
         EvaluationContext context,
         RunOptions options,
         LongSupplier writeOpener,
-        ResourceRequest resources) {
+        ResourceRequest resources,
+        CachedAggregates cachedAggregates) {
     /** Creates a request that has not been through admission. */
     public QueryRequest(
             PlannedQuery query,
@@ -41,11 +43,18 @@ public record QueryRequest(
                 context,
                 options,
                 writeOpener,
-                ResourceRequest.getDefaultInstance());
+                ResourceRequest.getDefaultInstance(),
+                CachedAggregates.NONE);
     }
 
     QueryRequest withResources(ResourceRequest newResources) {
-        return new QueryRequest(query, snapshot, replicaConfirmations, context, options, writeOpener, newResources);
+        return new QueryRequest(
+                query, snapshot, replicaConfirmations, context, options, writeOpener, newResources, cachedAggregates);
+    }
+
+    QueryRequest withCachedAggregates(CachedAggregates aggregates) {
+        return new QueryRequest(
+                query, snapshot, replicaConfirmations, context, options, writeOpener, resources, aggregates);
     }
 
     /** Whether second attempts and backup scans may run beside the first attempt. */

@@ -11,7 +11,10 @@ import io.nyala.coordinator.admission.WorkerMemory;
 import io.nyala.coordinator.history.TrackedQuery;
 import io.nyala.coordinator.spool.SpoolDirectory;
 import io.nyala.execution.ExecutionEngine;
+import io.nyala.execution.FragmentAssignment;
 import io.nyala.execution.QueryShare;
+import io.nyala.execution.cache.AggregateCache;
+import io.nyala.execution.cache.QueryCache;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.MetadataService;
@@ -19,9 +22,11 @@ import io.nyala.metadata.Role;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.worker.FragmentHost;
 import io.nyala.worker.HostServices;
+import io.nyala.worker.NodeAssignment;
 import io.nyala.worker.exchange.ExchangeService;
 import io.nyala.worker.proto.ResourceRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -39,6 +44,7 @@ public final class QueryRunner {
     private final FragmentHost host;
     private final AttemptRuntime runtime;
     private final SpoolDirectory spools;
+    private final QueryCache cache;
     private final PermitServer permits;
     private final AdmittedQuery.Services admissionServices;
     private final CongestionMonitor congestion = new CongestionMonitor(MonotonicClock.SYSTEM);
@@ -56,11 +62,15 @@ public final class QueryRunner {
         this.metadata = metadata;
         this.loadMeter = new LoadMeter(MonotonicClock.SYSTEM, processorCount);
         this.permits = new PermitServer(transport, engine.getMemoryLimitBytes(), engine.getThreadCount());
+        this.cache = new QueryCache(engine.getMemoryPool());
         this.host = new FragmentHost(new HostServices(
                 transport,
                 (fragments, assignment) -> permits.startAttempt(
                         assignment,
-                        () -> engine.startQuery(fragments, assignment.context(), getShare(assignment.resources()))),
+                        () -> engine.startQuery(
+                                attachCache(fragments, assignment),
+                                assignment.context(),
+                                getShare(assignment.resources()))),
                 new ExchangeService(transport, memory.createExchangeMemory(engine::getRunningQueryCount)),
                 loadMeter::recordDemand,
                 Thread::startVirtualThread));
@@ -86,7 +96,11 @@ public final class QueryRunner {
                 .or(() -> request.snapshot().findRole(roleId))
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
-        QueryResult result = new AdmittedQuery(admissionServices, environment, thread, query, role).runQuery(request);
+        QueryResult result = new CachedQuery(cache, spools, query)
+                .runQuery(
+                        request,
+                        uncached -> new AdmittedQuery(admissionServices, environment, thread, query, role)
+                                .runQuery(uncached));
         query.updateInfo(info -> info.setResultRowCount(result.rows().getRowCount()));
         query.recordSuccess(request.query().plan(), result.profile());
         return result;
@@ -95,6 +109,10 @@ public final class QueryRunner {
     /** Returns the number of attempts, of any coordinator, that have fragments on this worker. */
     public int getHostedAttemptCount() {
         return host.getAttemptCount();
+    }
+
+    public long getCacheBytes() {
+        return cache.getUsedBytes();
     }
 
     public int getPermitCount() {
@@ -120,6 +138,15 @@ public final class QueryRunner {
 
     public int getQueuedQueryCount() {
         return admissionServices.queuedCount().get();
+    }
+
+    private List<FragmentAssignment> attachCache(List<FragmentAssignment> fragments, NodeAssignment assignment) {
+        AggregateCache aggregates = new AggregateCache(cache, assignment.aggregateKeys());
+        return assignment.aggregateKeys().isEmpty()
+                ? fragments
+                : fragments.stream()
+                        .map(fragment -> fragment.withCache(aggregates))
+                        .toList();
     }
 
     /** A query that had to wait for its permits runs in the long lane from its start. */

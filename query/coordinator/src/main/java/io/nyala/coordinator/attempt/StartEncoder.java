@@ -117,7 +117,8 @@ final class StartEncoder {
                         .map(fragmentId ->
                                 new FragmentWork(fragments.get(fragmentId), schedule.getReceivers(fragmentId), false))
                         .toList(),
-                splits);
+                splits,
+                request.cachedAggregates().keys());
     }
 
     ByteBuf encodeStart(int nodeIndex) {
@@ -165,6 +166,7 @@ final class StartEncoder {
                 .setInstancesPerNode(request.options().instancesPerNode())
                 .setWriteId(writeId)
                 .setResources(request.resources())
+                .putAllAggregateKeys(request.cachedAggregates().keys())
                 .setIsProfiled(request.options().isProfiled())
                 .setNodeCount(schedule.participants().size());
         for (Fragment fragment : fragments) {

@@ -2,6 +2,7 @@ package io.nyala.coordinator.schedule;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.cache.FileAffinity;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.DataFile;
@@ -31,6 +32,7 @@ final class ReplicaChooser {
     private static final double UNUSED_WORKER_PENALTY = 20;
     private static final double RECEIVER_SPEED_EXPONENT = 3;
     private static final double JITTER = 0.2;
+    private static final double MAX_HOLDER_SLOWDOWN = 10;
     /** The share of one worker's time that each replica or cached copy of a file should have to give to it. */
     private static final double SHARE_PER_COPY = 0.015;
 
@@ -77,9 +79,31 @@ final class ReplicaChooser {
             cachingWorker.sourceNamesByFileId.put(file.fileId(), rankReplicas(tableName, file));
             best = cachingWorker;
         }
-        useWorker(best);
-        best.workNanos += workNanos;
+        addWork(best, workNanos);
         return best;
+    }
+
+    /** Returns the replica that has cached aggregate states of file, unless another replica is much faster. */
+    @Nullable
+    Participant findStateHolder(DataFile file, FileAffinity affinity) {
+        String holderName = affinity.findWorkerName(file.fileId());
+        if (holderName == null) {
+            return null;
+        }
+        Participant holder = null;
+        double minSlowdown = Double.POSITIVE_INFINITY;
+        for (Participant candidate : getReplicaCandidates(file)) {
+            minSlowdown = Math.min(minSlowdown, candidate.slowdown);
+            holder = candidate.worker.name().equals(holderName) ? candidate : holder;
+        }
+        return holder != null && holder.slowdown * getReplicaPenalty(holder, file) <= MAX_HOLDER_SLOWDOWN * minSlowdown
+                ? holder
+                : null;
+    }
+
+    void addWork(Participant node, double workNanos) {
+        useWorker(node);
+        node.workNanos += workNanos;
     }
 
     /** Returns the workers that may supply a copy of file, best first. */

@@ -1,9 +1,11 @@
 package io.nyala.coordinator.schedule;
 
+import io.nyala.coordinator.cache.FileAffinity;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.DataFile;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -26,4 +28,5 @@ public record SchedulingInput(
         int processorCount,
         long nodeOpeningNanos,
         boolean allowsBackups,
-        RandomGenerator random) {}
+        RandomGenerator random,
+        Map<Integer, FileAffinity> affinitiesByScanId) {}

@@ -191,7 +191,10 @@ public final class StatementContext {
                 (int) settings.getInteger(Setting.INSTANCES_PER_NODE),
                 settings.isEnabled(Setting.HEDGING),
                 (int) settings.getInteger(Setting.NODE_OPENING_MICROS),
-                isProfiled);
+                isProfiled,
+                settings.isEnabled(Setting.QUERY_CACHE) && !isProfiled
+                        ? settings.getValue(Setting.QUERY_CACHE_TAG)
+                        : null);
     }
 
     /** Runs plan to completion. The caller closes the result. */

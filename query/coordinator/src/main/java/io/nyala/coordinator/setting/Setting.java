@@ -42,7 +42,9 @@ public enum Setting {
     INSTANCES_PER_NODE(
             "instances_per_node", "0", ofInteger(0, 1024), "Instances of each fragment on each node. 0 is automatic."),
     HEDGING("hedging", "on", BOOLEAN, "Starts a second attempt of a read query that a slow node holds up."),
-    QUERY_CACHE("query_cache", "on", BOOLEAN, "off neither reads nor fills the workers' caches of partial aggregates."),
+    QUERY_CACHE(
+            "query_cache", "on", BOOLEAN, "off neither reads nor fills the cache of results and partial aggregates."),
+    QUERY_CACHE_TAG("query_cache_tag", "", TEXT, "Statements with different tags share no entry of that cache."),
     NODE_OPENING_MICROS(
             "node_opening_micros",
             "4000",

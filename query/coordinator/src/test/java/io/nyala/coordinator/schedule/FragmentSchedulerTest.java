@@ -216,7 +216,8 @@ class FragmentSchedulerTest {
                 1,
                 4_000_000,
                 true,
-                new SplittableRandom(1));
+                new SplittableRandom(1),
+                Map.of());
         return FragmentScheduler.createSchedule(plan, _ -> files, input);
     }
 

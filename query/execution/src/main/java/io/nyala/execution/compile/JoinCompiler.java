@@ -60,6 +60,7 @@ final class JoinCompiler {
                         : List.of());
         JoinProbe joinProbe =
                 compiler.group.registerResource(new JoinProbe(layout, build, buildInput != null, context));
+        probe.pipelines().forEach(pipeline -> pipeline.addOmissionCondition(joinProbe::hasFinalOutput));
         RowStream stream = addFinalOutput(
                 compiler,
                 probe.addOperator(joinProbe::createOperator, context.statistics(), layout.getOutputColumns()),

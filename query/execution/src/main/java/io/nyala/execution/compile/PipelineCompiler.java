@@ -14,7 +14,9 @@ import io.nyala.execution.task.TaskGroup;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -27,6 +29,7 @@ public final class PipelineCompiler {
     final FragmentEnvironment environment;
     final TaskGroup group;
     final RecursionScope recursionScope;
+    final Map<Integer, CachedAggregateCompiler> cachedAggregatesByScanId = new HashMap<>();
 
     PipelineCompiler(FragmentEnvironment environment, TaskGroup group, RecursionScope recursionScope) {
         this.environment = environment;
@@ -79,7 +82,7 @@ public final class PipelineCompiler {
             case PlanNode.Limit node -> StreamingCompiler.compileLimit(this, node, demand);
             case PlanNode.UnionAll node -> StreamingCompiler.compileUnionAll(this, node, demand);
             case PlanNode.Join node -> JoinCompiler.compileJoin(this, node, demand);
-            case PlanNode.Aggregate node -> BlockingCompiler.compileAggregate(this, node, demand);
+            case PlanNode.Aggregate node -> CachedAggregateCompiler.compileAggregate(this, node, demand);
             case PlanNode.Sort node -> BlockingCompiler.compileSort(this, node, node.keys(), Long.MAX_VALUE, demand);
             case PlanNode.TopN node -> BlockingCompiler.compileSort(this, node, node.keys(), node.rowCount(), demand);
             case PlanNode.Window node -> BlockingCompiler.compileWindow(this, node, demand);
@@ -139,6 +142,11 @@ public final class PipelineCompiler {
         if (!stream.isGenerated() || demand.keepsOrder() || group.getThreadCount() == 1) {
             return stream;
         }
+        return exchangeLocally(stream);
+    }
+
+    /** Closes the pipelines of stream, and returns one pipeline that reads all their rows. */
+    RowStream exchangeLocally(RowStream stream) {
         LocalExchange exchange = new LocalExchange();
         NodeContext context = createUnreportedContext();
         group.submitAction(
@@ -147,6 +155,6 @@ public final class PipelineCompiler {
                 openStream(new ExchangeInput(exchange), context, stream.columns())
                         .pipelines(),
                 stream.columns(),
-                true);
+                stream.isGenerated());
     }
 }

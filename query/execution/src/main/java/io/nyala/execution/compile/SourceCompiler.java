@@ -35,13 +35,16 @@ final class SourceCompiler {
     static RowStream compileTableScan(PipelineCompiler compiler, PlanNode.TableScan node, Demand demand) {
         FragmentEnvironment environment = compiler.environment;
         NodeContext context = compiler.createContext(node);
-        List<ScanSplit> splits = environment.assignment().splits().getOrDefault(node.scanId(), List.of());
-        return openFilteredStream(
+        Function<List<ScanSplit>, RowStream> scanOpener = splits -> openFilteredStream(
                 compiler,
                 context,
                 node.outputs(),
                 demand,
                 filters -> environment.tableAccess().createScan(node, splits, filters, context));
+        CachedAggregateCompiler cachedAggregate = compiler.cachedAggregatesByScanId.remove(node.scanId());
+        return cachedAggregate == null
+                ? scanOpener.apply(environment.assignment().splits().getOrDefault(node.scanId(), List.of()))
+                : cachedAggregate.openFactScan(scanOpener);
     }
 
     /** The bounds of runtime filters extend the filter hint, so that a join with pg_class reads few catalog rows. */

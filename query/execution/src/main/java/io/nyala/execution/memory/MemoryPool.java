@@ -53,11 +53,11 @@ public final class MemoryPool {
         return new QueryMemory(this, Math.min(queryLimitBytes, account.limitBytes), failureHandler);
     }
 
-    /** Returns a pinned reservation whose growth never fails. Its holder bounds it. */
-    MemoryReservation createSharedReservation(String ownerName) {
+    /** Returns a reservation whose growth never fails. Its holder bounds it. It is pinned if revoker is null. */
+    public MemoryReservation createSharedReservation(String ownerName, @Nullable Revoker revoker) {
         QueryMemory holder = registerQuery(account.limitBytes, _ -> {});
         holder.isShared = true;
-        return holder.createReservation(ownerName);
+        return new MemoryReservation(holder, ownerName, null, revoker);
     }
 
     public long getLimitBytes() {
@@ -68,7 +68,7 @@ public final class MemoryPool {
         return account.reservedBytes;
     }
 
-    /** Returns the reserved bytes without those of any MemoryQuota. */
+    /** Returns the reserved bytes without those of shared reservations. */
     public synchronized long getQueryBytes() {
         return queries.stream()
                 .filter(query -> !query.isShared)

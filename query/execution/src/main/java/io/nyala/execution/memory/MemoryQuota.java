@@ -21,7 +21,7 @@ public final class MemoryQuota {
     public MemoryQuota(MemoryPool pool, String name, long limitBytes) {
         this.name = name;
         this.limitBytes = limitBytes;
-        reservation = pool.createSharedReservation(name);
+        reservation = pool.createSharedReservation(name, null);
     }
 
     public String getName() {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source, streaming operators and a sink, run by one or more instances. It is assembled by one thread and then
@@ -25,10 +26,12 @@ public final class Pipeline {
 
     private final List<CompletableFuture<?>> dependencies = new ArrayList<>();
     private final List<BooleanSupplier> stopConditions = new ArrayList<>();
+    private final List<BooleanSupplier> omissionConditions = new ArrayList<>();
     private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
     private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
     private final AtomicBoolean isSourceClosed = new AtomicBoolean();
     private final InstanceCounts instanceCounts;
+    private @Nullable Runnable fullOutputListener;
     private int startedInstanceCount;
     private int runningInstanceCount;
     private int activeInstanceCount;
@@ -57,6 +60,16 @@ public final class Pipeline {
         stopConditions.add(condition);
     }
 
+    /** Declares that the output lacks rows if condition holds at the end, as when an operator defers them to another pipeline. */
+    public void addOmissionCondition(BooleanSupplier condition) {
+        omissionConditions.add(condition);
+    }
+
+    /** The listener runs just before completion, and only if all output for all rows of the source has reached the sink. */
+    public void setFullOutputListener(Runnable listener) {
+        fullOutputListener = listener;
+    }
+
     /** Completes when every instance has finished its sink. Never completes if the group stops first. */
     public CompletableFuture<Void> getCompletionFuture() {
         return completionFuture;
@@ -70,6 +83,7 @@ public final class Pipeline {
         for (int index = 0; index < completions.length; index++) {
             Pipeline pipeline = pipelines.get(index);
             completions[index] = pipeline.completionFuture;
+            pipeline.addOmissionCondition(sink::isSatisfied);
             CompletableFuture<?> startFuture =
                     CompletableFuture.allOf(pipeline.dependencies.toArray(new CompletableFuture<?>[0]));
             context.group().submitAction(startFuture, () -> pipeline.startInstances(sink, context.statistics()));
@@ -148,6 +162,12 @@ public final class Pipeline {
 
     private void finishPipeline() {
         closeSource();
+        if (fullOutputListener != null
+                && !stopFuture.isDone()
+                && !group.isStopped()
+                && omissionConditions.stream().noneMatch(BooleanSupplier::getAsBoolean)) {
+            fullOutputListener.run();
+        }
         completionFuture.complete(null);
     }
 

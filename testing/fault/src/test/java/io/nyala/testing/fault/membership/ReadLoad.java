@@ -34,6 +34,7 @@ final class ReadLoad implements AutoCloseable {
         executor = Executors.newScheduledThreadPool(workerIndexes.length);
         for (int workerIndex : workerIndexes) {
             Connection connection = cluster.openConnection(workerIndex);
+            LocalCluster.executeSql(connection, "SET query_cache = off");
             AtomicInteger queryCount = new AtomicInteger();
             connections.add(connection);
             queryCounts.add(queryCount);

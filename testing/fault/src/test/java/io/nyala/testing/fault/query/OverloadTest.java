@@ -57,6 +57,7 @@ class OverloadTest {
                 0,
                 "CREATE TABLE facts AS SELECT id, md5(id::text) AS note FROM generate_series(1, 1000000) AS series (id)");
         cluster.executeSql(0, "CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON facts TO analyst");
+        cluster.executeSql(0, "ALTER ROLE admin SET query_cache = off"); // Every client must run its query.
         incarnations = listIncarnations();
     }
 

@@ -57,6 +57,8 @@ final class QueryCluster implements AutoCloseable {
                 directory, WORKER_COUNT, catalogReplicaCount, 512L << 20, Map.of("query-threads", "1"));
         nodes = cluster.nodes();
         proxy = cluster.proxy();
+        // A cached result would not reach the faulty worker.
+        nodes.executeSql(0, "ALTER ROLE admin SET query_cache = off");
         nodes.executeSql(0, "CREATE TABLE facts (id bigint, mirror_id bigint, part bigint) PARTITIONED BY (part)");
         nodes.executeSql(
                 0, "INSERT INTO facts SELECT id, 360001 - id, id % 30 FROM generate_series(1, 360000) AS series (id)");

@@ -27,6 +27,7 @@ record StorageCluster(LocalCluster nodes) implements AutoCloseable {
 
     /** Creates 12 files of about 300 KB each. Returns the result of SUM_QUERY. */
     List<String> createShipments() throws SQLException {
+        query("ALTER ROLE admin SET query_cache = off"); // Every query must read the files.
         query("CREATE TABLE shipments (id bigint, note text, depot integer) PARTITIONED BY (depot)");
         query("INSERT INTO shipments SELECT i, md5(i::text), i % 12 FROM generate_series(1, 96000) AS i");
         return List.of("96000|4608048000|3072000");

@@ -1,8 +1,12 @@
 package io.nyala.testing.sql.random;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,6 +26,8 @@ final class RandomSchema {
     private final Choices choices;
     private final List<Table> tables = new ArrayList<>();
     private final List<String> statements = new ArrayList<>();
+    private final Map<String, List<String>> partitionKeys = new HashMap<>();
+    private int nextId = LARGE_ROW_COUNTS.getLast();
 
     RandomSchema(long seed) {
         choices = new Choices(seed);
@@ -44,6 +50,24 @@ final class RandomSchema {
 
     List<String> getStatements() {
         return statements;
+    }
+
+    /** Returns a statement that changes the rows or the columns of a table, and keeps its ids unique. */
+    String generateWrite() {
+        Table table = choices.chooseFrom(tables);
+        String columnNames = table.columns().stream().map(TypedSql::text).collect(Collectors.joining(", "));
+        if (choices.chooseWithPercent(20)) {
+            return "INSERT OVERWRITE %1$s SELECT * FROM %1$s WHERE id %% 11 <> %2$d"
+                    .formatted(table.name(), choices.chooseBelow(11));
+        }
+        int statementCount = statements.size();
+        if (choices.chooseWithPercent(5)) {
+            alterTable(table.name(), table.columns(), Objects.requireNonNull(partitionKeys.get(table.name())));
+        }
+        List<Integer> nullPercents = Collections.nCopies(table.columns().size(), 15);
+        statements.add("INSERT INTO %s (%s) VALUES %s"
+                .formatted(table.name(), columnNames, generateRow(nextId++, 8, table.columns(), nullPercents)));
+        return String.join("; ", statements.subList(statementCount, statements.size()));
     }
 
     private void generateTable(int rowCount) {
@@ -84,6 +108,7 @@ final class RandomSchema {
             }
         }
         tables.add(new Table(name, columns, rowCount));
+        partitionKeys.put(name, partitionKey);
     }
 
     /** Changes the schema between two loads, so that the table's files differ in their columns. */

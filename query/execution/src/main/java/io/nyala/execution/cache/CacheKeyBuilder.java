@@ -1,0 +1,58 @@
+package io.nyala.execution.cache;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.ColumnMapping;
+import io.nyala.metadata.DataFile;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.ValueCodec;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a key of the QueryCache: the SHA-256 digest of a sequence of self-delimiting values. */
+public final class CacheKeyBuilder {
+    private final List<Object> values = new ArrayList<>();
+    private PlanNode.@Nullable TableScan lastScan;
+    private @Nullable ColumnMapping lastMapping;
+    private List<@Nullable String> lastNames = new ArrayList<>();
+
+    /** @param value a value that ValueCodec encodes, such as a String, a Long or a ByteString */
+    public CacheKeyBuilder addValue(Object value) {
+        values.add(value);
+        return this;
+    }
+
+    /**
+     * Adds all that determines the rows that scan reads from file. The id alone would not: a catalog that has been
+     * recovered from an old state may issue an id again.
+     */
+    public CacheKeyBuilder addFile(PlanNode.TableScan scan, DataFile file, ColumnMapping mapping) {
+        values.add(List.of(
+                file.fileId(), file.sizeBytes(), file.rowCount(), (long) file.checksum(), file.partitionValues()));
+        boolean isMappingRepeated = scan == lastScan && mapping == lastMapping;
+        List<@Nullable String> names = isMappingRepeated ? lastNames : listStoredNames(scan, mapping);
+        values.add(names.equals(lastNames) ? true : names);
+        lastScan = scan;
+        lastMapping = mapping;
+        lastNames = names;
+        return this;
+    }
+
+    public ByteString buildKey() {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            ValueCodec.encodeValue(values).asReadOnlyByteBufferList().forEach(digest::update);
+            return ByteString.copyFrom(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static List<@Nullable String> listStoredNames(PlanNode.TableScan scan, ColumnMapping mapping) {
+        List<@Nullable String> names = new ArrayList<>();
+        scan.columns().forEach(column -> names.add(mapping.findName(column.tableColumnId())));
+        return names;
+    }
+}
