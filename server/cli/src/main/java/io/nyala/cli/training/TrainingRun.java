@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * common kinds of statement and command. Whatever runs here is loaded and linked before a real node starts.
  */
 public final class TrainingRun {
+    private static final Logger LOG = LoggerFactory.getLogger(TrainingRun.class);
     private static final int WORKER_COUNT = 4;
     private static final int ROUND_COUNT = 5;
     private static final int SMALL_QUERY_ROUND_COUNT = 150;
@@ -53,14 +55,21 @@ public final class TrainingRun {
                     .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                     .join();
         } catch (RuntimeException e) {
-            LoggerFactory.getLogger(TrainingRun.class).error("The training run failed", e);
+            LOG.error("The training run failed", e);
             Runtime.getRuntime().halt(1);
         }
+        logStep(4, "writing the cache");
         System.exit(0);
+    }
+
+    /** bin/aot-cache shows the latest of these lines. */
+    private static void logStep(int stepNumber, String description) {
+        LOG.info("Training step {} of 4: {}", stepNumber, description);
     }
 
     private static void runWorkload(Path root) {
         try (PortReservation ports = Ports.reserveNodePorts(WORKER_COUNT + 4)) {
+            logStep(1, "starting a temporary cluster");
             ClusterDirectory directory = new ClusterDirectory(root);
             ClusterSpec spec =
                     ClusterSpec.create(new ClusterOptions(WORKER_COUNT, 3, ports.getBasePort(), null, Map.of()));
@@ -114,6 +123,7 @@ public final class TrainingRun {
     private static void runStatements(String url) throws IOException, SQLException {
         try (Connection connection = ConnectionOptions.openConnection(url, "training");
                 Statement statement = connection.createStatement()) {
+            logStep(2, "loading and querying sample data");
             DemoCommand.runSamples(connection, new PrintWriter(Writer.nullWriter()));
             for (int round = 0; round < ROUND_COUNT; round++) {
                 for (String sql : WarmUp.readStatements()) {
@@ -123,6 +133,7 @@ public final class TrainingRun {
                     statement.execute(step.sql());
                 }
             }
+            logStep(3, "running small queries");
             runSmallQueries(statement);
             connection.getMetaData().getColumns(null, null, "shipments", null).close();
             connection.getMetaData().getTables(null, null, null, null).close();
