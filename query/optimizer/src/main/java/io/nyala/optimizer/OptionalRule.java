@@ -30,6 +30,8 @@ public enum OptionalRule {
     ALIGN_PARTITIONING,
     REPLICATE_SCANS,
     BROADCAST_JOINS,
+    ROUTE_BY_BOUNDS,
+    GROUP_BY_BOUNDS,
     GATHER_SMALL_INPUTS,
     DISTRIBUTE_SORTS,
     /** If disabled, the rules that depend on estimates apply wherever they are valid, so small test data reaches them. */

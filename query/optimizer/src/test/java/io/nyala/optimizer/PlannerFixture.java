@@ -26,6 +26,7 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanPrinter;
+import io.nyala.plan.routing.KeyRange;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import io.nyala.vector.ValueBounds;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** Plans SQL against tables that have manifests and statistics but no data. Every plan is validated, and encoded and decoded. */
 final class PlannerFixture {
@@ -90,7 +92,8 @@ final class PlannerFixture {
         PlannedQuery planned =
                 QueryPlanner.planQuery(root, resultColumns, createContext(allocator, workerCount, disabledRules));
         for (Fragment fragment : planned.plan().fragments()) {
-            assertThat(PlanCodec.decodeFragment(PlanCodec.encodeFragment(fragment)))
+            assertThat(PlanCodec.decodeFragment(PlanCodec.encodeFragment(fragment))
+                            .withRouting(fragment.routing()))
                     .isEqualTo(fragment);
         }
         return planned;
@@ -112,6 +115,12 @@ final class PlannerFixture {
         addTable(changes, "regions", 20, 0, 0, "id:20 zone:4");
         addTableWithBounds(changes, "parcels", true);
         addTableWithBounds(changes, "old_parcels", false);
+        addTableWithKeyRanges(
+                changes, "orders", 1000, index -> new KeyRange(index * 100_000L, index * 100_000L + 99_999));
+        addTableWithKeyRanges(
+                changes, "order_lines", 4000, index -> new KeyRange(index * 25_000L, index * 25_000L + 49_999));
+        addTableWithKeyRanges(changes, "order_views", 4000, _ -> new KeyRange(0, 99_999_999));
+        addTableWithKeyRanges(changes, "first_order_lines", 4000, _ -> new KeyRange(0, 99_999));
         return MetadataSnapshot.empty().withUncommitted(changes);
     }
 
@@ -161,6 +170,36 @@ final class PlannerFixture {
                 keys.stream().map(Column::id).toList()));
         changes.add(new Change.AddFiles(tableId, files, WriteStatistics.EMPTY));
         changes.add(new Operation.SetStatistics(tableId, statistics));
+    }
+
+    /** Adds fileCount files of 100,000 rows, in which the column id has the range that rangeFinder returns for the file. */
+    private static void addTableWithKeyRanges(
+            List<Change> changes, String name, int fileCount, IntFunction<KeyRange> rangeFinder) {
+        int tableId = MetadataSnapshot.FIRST_OBJECT_ID + changes.size();
+        List<Column> columns =
+                List.of(new Column(1, "id", DataType.BIGINT, false), new Column(2, "kind", DataType.BIGINT, false));
+        ColumnMapping mapping = ColumnMapping.of(columns, List.of());
+        List<NewFile> files = new ArrayList<>();
+        for (int index = 0; index < fileCount; index++) {
+            KeyRange range = rangeFinder.apply(index);
+            BoundsCollector bounds = new BoundsCollector(columns, List.of(1));
+            bounds.addBounds(0, ValueBounds.ofRange(range.minimum(), range.maximum(), false));
+            files.add(new NewFile(
+                    FileIds.createFileId(tableId, index),
+                    2_000_000,
+                    100_000,
+                    0,
+                    List.of("worker-1"),
+                    mapping,
+                    List.of(),
+                    bounds.build()));
+        }
+        long maxId = rangeFinder.apply(fileCount - 1).maximum();
+        changes.add(new Change.CreateTable(tableId, PUBLIC_SCHEMA_ID, name, OWNER_ID, columns, List.of()));
+        changes.add(new Change.AddFiles(tableId, files, WriteStatistics.EMPTY));
+        changes.add(new Operation.SetStatistics(
+                tableId,
+                Map.of(1, new ColumnStatistics(maxId + 1, 0, 0L, maxId), 2, new ColumnStatistics(50, 0, 1L, 50L))));
     }
 
     /**

@@ -41,4 +41,9 @@ public enum JoinKind {
             case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI, RIGHT_MARK -> false;
         };
     }
+
+    /** Whether a right row without a match affects the result. */
+    public boolean keepsUnmatchedRightRows() {
+        return this == RIGHT || this == FULL || this == RIGHT_ANTI || this == RIGHT_MARK;
+    }
 }

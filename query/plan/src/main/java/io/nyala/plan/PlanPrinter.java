@@ -66,6 +66,7 @@ public final class PlanPrinter {
             case RESULT -> "result";
             case LOCAL -> "shared";
             case BROADCAST -> "broadcast";
+            case BOUNDS -> "bounds(" + formatExpressions(fragment.hashColumns()) + ")";
             case HASH -> "hash(" + formatExpressions(fragment.hashColumns()) + ")";
         };
         return "Fragment " + fragment.id() + " on " + placement + ", output: " + output;

@@ -189,14 +189,10 @@ final class HostedAttempt implements StreamListener {
         Map<Integer, List<ScanSplit>> splits = new HashMap<>();
         PlanTraversal.visitNodes(fragment.root(), node -> {
             if (node instanceof RemoteSource source) {
+                NodeRoutes.Input input = new NodeRoutes(assignment).getInput(source.fragmentId());
                 sources.put(
                         source.fragmentId(),
-                        host.exchange()
-                                .openSource(
-                                        attemptId,
-                                        source.fragmentId(),
-                                        assignment.nodeCounts().get(source.fragmentId()),
-                                        assignment.fileTallies().get(source.fragmentId())));
+                        host.exchange().openSource(attemptId, source.fragmentId(), input.senderCount(), input.files()));
             } else if (node instanceof TableScan scan) {
                 splits.put(scan.scanId(), assignment.splitsByScanId().getOrDefault(scan.scanId(), List.of()));
             }
@@ -218,15 +214,16 @@ final class HostedAttempt implements StreamListener {
                 }
             }
         }
+        NodeRoutes.Output output = new NodeRoutes(assignment).getOutput(work);
         StreamSource source = new StreamSource(
                 attemptId,
                 fragmentId,
                 nodeIndex,
-                assignment.nodeCounts().get(fragmentId),
+                output.maxSenderCount(),
                 files,
                 work.isReplaceable(),
                 assignment.backup());
-        Outbox outbox = host.exchange().openOutbox(source, work.receivers(), this);
+        Outbox outbox = host.exchange().openOutbox(source, output.receivers(), output.keyRoutes(), this);
         synchronized (this) {
             outboxes.add(outbox);
             undeliveredScanCount += work.isReplaceable() ? 1 : 0;

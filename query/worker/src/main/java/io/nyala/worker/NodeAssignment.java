@@ -10,6 +10,7 @@ import io.nyala.worker.exchange.Endpoint;
 import io.nyala.worker.exchange.FileTally;
 import io.nyala.worker.proto.BackupSpec;
 import io.nyala.worker.proto.ResourceRequest;
+import io.nyala.worker.proto.RouteSpec;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeCounts the number of nodes that run each fragment of the plan, by fragment id
  * @param fileTallies the files that all those nodes scan, by fragment id
+ * @param routes replaces nodeCounts, fileTallies and FragmentWork.receivers for an exchange that is routed by file bounds
  * @param backup null unless this is a backup scan for the node nodeIndex
  * @param writeId 0 unless the plan writes files
  * @param aggregateKeys the cache keys of partial aggregates, by the id of their fact scan
@@ -35,6 +37,7 @@ public record NodeAssignment(
         ResourceRequest resources,
         List<Integer> nodeCounts,
         List<FileTally> fileTallies,
+        RouteSpec routes,
         @Nullable BackupSpec backup,
         List<FragmentWork> fragments,
         Map<Integer, List<ScanSplit>> splitsByScanId,

@@ -6,7 +6,6 @@ import io.nyala.function.SessionFunctions;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
 import io.nyala.plan.PlanCodec;
-import io.nyala.rpc.NodeAddress;
 import io.nyala.worker.NodeAssignment.FragmentWork;
 import io.nyala.worker.exchange.Endpoint;
 import io.nyala.worker.exchange.FileTally;
@@ -29,10 +28,7 @@ public final class StartDecoder {
         for (int fragmentId : start.getAssignedFragmentIdsList()) {
             FragmentSpec spec = start.getFragments(fragmentId);
             List<Endpoint> receivers = spec.getReceiversList().stream()
-                    .map(receiver -> new Endpoint(
-                            receiver.getName(),
-                            receiver.getIncarnation(),
-                            new NodeAddress(receiver.getHost(), receiver.getPort())))
+                    .map(NodeRoutes::decodeEndpoint)
                     .toList();
             fragments.add(
                     new FragmentWork(PlanCodec.decodeFragment(spec.getPlan()), receivers, spec.getIsReplaceable()));
@@ -63,6 +59,7 @@ public final class StartDecoder {
                 start.getFragmentsList().stream()
                         .map(spec -> new FileTally(spec.getFileCount(), spec.getFileDigest()))
                         .toList(),
+                start.getRoutes(),
                 start.hasBackup() ? start.getBackup() : null,
                 fragments,
                 splits,

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Collection;
@@ -16,14 +17,16 @@ import org.jspecify.annotations.Nullable;
  * blob is on the heap, and moves to a memory-mapped file at the next checkpoint without its holders noticing.
  */
 public final class Blob {
-    private volatile ByteBuffer content;
+    /** A mapped ByteBuffer would retain this segment too, and more than double the heap of a blob. */
+    private volatile MemorySegment content;
+
     private volatile @Nullable BlobId id;
 
     public Blob(ByteString content) {
-        this.content = ByteBuffer.wrap(content.toByteArray());
+        this.content = MemorySegment.ofArray(content.toByteArray());
     }
 
-    public Blob(BlobId id, ByteBuffer mappedContent) {
+    public Blob(BlobId id, MemorySegment mappedContent) {
         this.id = id;
         this.content = mappedContent;
     }
@@ -55,7 +58,7 @@ public final class Blob {
 
     /** Returns a little-endian buffer with its own position. The caller must not write to it. */
     public ByteBuffer getContent() {
-        return content.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+        return content.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Returns the content without copying it. */
@@ -64,7 +67,7 @@ public final class Blob {
     }
 
     public int getSizeBytes() {
-        return content.limit();
+        return (int) content.byteSize();
     }
 
     /** Reads from the storage of copy from now on, whose content must be equal. */

@@ -124,7 +124,7 @@ public final class PackFile {
             BlobId blobId = new BlobId(index.getLong(), index.getLong());
             int length = index.getInt();
             index.position(index.position() + Integer.BYTES);
-            blobs.add(new Blob(blobId, mapping.asSlice(offset, length).asByteBuffer()));
+            blobs.add(new Blob(blobId, mapping.asSlice(offset, length)));
             offset += length;
         }
         return blobs;

@@ -21,10 +21,10 @@ import io.nyala.worker.StartDecoder;
 import io.nyala.worker.exchange.Endpoint;
 import io.nyala.worker.exchange.FileTally;
 import io.nyala.worker.proto.BackupSpec;
-import io.nyala.worker.proto.EndpointSpec;
 import io.nyala.worker.proto.FileSpec;
 import io.nyala.worker.proto.FragmentSpec;
 import io.nyala.worker.proto.MappingSpec;
+import io.nyala.worker.proto.RouteSpec;
 import io.nyala.worker.proto.ScanSpec;
 import io.nyala.worker.proto.StartRequest;
 import java.util.ArrayList;
@@ -46,6 +46,7 @@ final class StartEncoder {
     private final List<FileTally> fileTallies = new ArrayList<>();
     private final Map<Integer, TableScan> scansById = new HashMap<>();
     private final Map<List<Integer>, MappingSpec> mappingSpecs = new HashMap<>();
+    private final List<RouteEncoder> routeEncoders = new ArrayList<>();
     private byte @Nullable [] sharedPart;
 
     StartEncoder(long attemptId, long writeId, String queryId, QueryRequest request, Schedule schedule) {
@@ -70,6 +71,9 @@ final class StartEncoder {
             }
             fileTallies.add(tally);
         }
+        schedule.routeTables()
+                .forEach((fragmentId, table) ->
+                        routeEncoders.add(new RouteEncoder(fragmentId, table, node -> getTally(fragmentId, node))));
     }
 
     /** Returns the files that node scans in a fragment, without the replicated ones. */
@@ -112,6 +116,7 @@ final class StartEncoder {
                 request.resources(),
                 schedule.nodesByFragmentId().stream().map(List::size).toList(),
                 fileTallies,
+                encodeRoutes(0),
                 null,
                 local.getFragmentIds().stream()
                         .map(fragmentId ->
@@ -132,6 +137,17 @@ final class StartEncoder {
         return encodeStart(StartRequest.newBuilder().setNodeIndex(nodeIndex).setBackup(backup), member);
     }
 
+    /** A backup scan has the routes of the node that it may replace, since each of its receivers awaits the whole group. */
+    private RouteSpec encodeRoutes(int nodeIndex) {
+        if (routeEncoders.isEmpty()) {
+            return RouteSpec.getDefaultInstance();
+        }
+        RouteSpec.Builder routes = RouteSpec.newBuilder();
+        routeEncoders.forEach(
+                encoder -> encoder.addRoutes(schedule.participants().get(nodeIndex), routes));
+        return routes.build();
+    }
+
     private static FileTally addFiles(FileTally tally, TableScan scan, List<DataFile> files) {
         FileTally sum = tally;
         for (DataFile file : files) {
@@ -145,6 +161,9 @@ final class StartEncoder {
             sharedPart = createSharedPart().toByteArray();
         }
         nodePart.addAllAssignedFragmentIds(participant.getFragmentIds());
+        if (!routeEncoders.isEmpty()) {
+            nodePart.setRoutes(encodeRoutes(nodePart.getNodeIndex()));
+        }
         participant.getFilesByScanId().forEach((scanId, files) -> {
             ScanSpec.Builder scan = createScanSpec(scanId, files);
             if (participant.readsRemoteFiles()) {
@@ -180,11 +199,7 @@ final class StartEncoder {
             if (!nodes.equals(schedule.participants().subList(0, 1))) {
                 spec.setPlan(PlanCodec.encodeFragment(fragment));
                 for (Endpoint receiver : schedule.getReceivers(fragment.id())) {
-                    spec.addReceivers(EndpointSpec.newBuilder()
-                            .setName(receiver.name())
-                            .setIncarnation(receiver.incarnation())
-                            .setHost(receiver.address().host())
-                            .setPort(receiver.address().port()));
+                    spec.addReceivers(RouteEncoder.encodeEndpoint(receiver));
                 }
             }
         }

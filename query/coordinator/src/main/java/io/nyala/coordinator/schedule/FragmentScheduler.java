@@ -12,6 +12,7 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.ScanCost;
 import io.nyala.plan.ShuffleSizing;
+import io.nyala.plan.routing.BoundsRouting;
 import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ public final class FragmentScheduler {
     private static final int LARGE_CLUSTER_WORKER_COUNT = 16;
     private static final int MAX_HOT_SCAN_FILE_COUNT = 40;
     private static final double RECEIVED_BYTE_NANOS = 4;
+    private static final double ROUTED_ROW_NANOS = 20;
 
     private final List<Fragment> fragments;
     private final IntFunction<List<DataFile>> scanFiles;
@@ -128,7 +130,22 @@ public final class FragmentScheduler {
                         .forEach((node, workNanos) -> node.replaceableWorkNanos += workNanos);
             }
         });
-        return new Schedule(chooser.getParticipants(), nodesByFragmentId, consumerIds, replicatedFiles, replaceableIds);
+        Map<Integer, RouteTable> routeTables = new HashMap<>();
+        consumerIds.forEach((fragmentId, consumerId) -> {
+            BoundsRouting routing = fragments.get(fragmentId).routing();
+            if (routing != null) {
+                routeTables.put(
+                        fragmentId,
+                        new RouteTable(routing, nodesByFragmentId.get(fragmentId), nodesByFragmentId.get(consumerId)));
+            }
+        });
+        return new Schedule(
+                chooser.getParticipants(),
+                nodesByFragmentId,
+                consumerIds,
+                replicatedFiles,
+                replaceableIds,
+                routeTables);
     }
 
     /**
@@ -160,9 +177,11 @@ public final class FragmentScheduler {
             boolean mayCopy = files.size() <= MAX_HOT_SCAN_FILE_COUNT
                     && isLargeCluster()
                     && input.exclusions().isEmpty();
+            double routedRowNanos = estimateRoutedRowNanos(scan, files);
             for (DataFile file : files) {
-                double workNanos = ScanCost.estimateNanos(
-                                1, file.rowCount(), scan.columns().size())
+                double workNanos = (ScanCost.estimateNanos(
+                                        1, file.rowCount(), scan.columns().size())
+                                + routedRowNanos * (double) file.rowCount())
                         / input.processorCount();
                 Participant node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy);
                 node.filesByScanId
@@ -172,6 +191,23 @@ public final class FragmentScheduler {
             }
         }
         return nodes.isEmpty() ? List.of(chooser.getParticipants().getFirst()) : List.copyOf(nodes.keySet());
+    }
+
+    /** Returns the time per row of files that their nodes spend on the rows that are routed to them. */
+    private double estimateRoutedRowNanos(TableScan scan, List<DataFile> files) {
+        double routedRowCount = 0;
+        for (Fragment fragment : fragments) {
+            BoundsRouting routing = fragment.routing();
+            if (routing != null && routing.receiverFiles().scanId() == scan.scanId()) {
+                routedRowCount += routing.estimatedRowCount();
+            }
+        }
+        return routedRowCount == 0
+                ? 0
+                : ROUTED_ROW_NANOS
+                        * routedRowCount
+                        / (double) (1
+                                + files.stream().mapToLong(DataFile::rowCount).sum());
     }
 
     private boolean isLargeCluster() {

@@ -14,19 +14,21 @@ import java.util.Set;
  * @param consumerIds for each fragment but the root, the fragment that reads its output
  * @param replicatedFiles for each replicated scan, its files with the workers that may supply them
  * @param replaceableFragmentIds the fragments whose output on one node may be replaced by backup scans of its files
+ * @param routeTables by the id of each fragment whose output is routed by file bounds
  */
 public record Schedule(
         List<Participant> participants,
         List<List<Participant>> nodesByFragmentId,
         Map<Integer, Integer> consumerIds,
         Map<Integer, List<ReplicatedFile>> replicatedFiles,
-        Set<Integer> replaceableFragmentIds) {
+        Set<Integer> replaceableFragmentIds,
+        Map<Integer, RouteTable> routeTables) {
     public record ReplicatedFile(DataFile file, List<String> workerNames) {}
 
-    /** Returns the receivers of a fragment's output; none for the root. */
+    /** Returns the receivers of a fragment's output; none for the root, or if it has a route table. */
     public List<Endpoint> getReceivers(int fragmentId) {
         Integer consumerId = consumerIds.get(fragmentId);
-        return consumerId == null
+        return consumerId == null || routeTables.containsKey(fragmentId)
                 ? List.of()
                 : nodesByFragmentId.get(consumerId).stream()
                         .map(node -> Endpoint.of(node.worker))

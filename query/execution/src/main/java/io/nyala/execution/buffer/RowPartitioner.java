@@ -47,6 +47,17 @@ public final class RowPartitioner implements AutoCloseable {
         void acceptBatch(int partitionIndex, Batch batch);
     }
 
+    @FunctionalInterface
+    public interface SelectionConsumer {
+        void acceptRows(int partitionIndex, int[] rows, int rowCount);
+    }
+
+    /** Chooses any number of partitions for each row. */
+    @FunctionalInterface
+    public interface RowSelector {
+        void selectRows(Batch batch, SelectionConsumer consumer);
+    }
+
     /**
      * @param level WORKER_LEVEL, or the number of earlier partitionings on this worker. The levels hash independently, so
      *     that the rows of one worker or partition spread again
@@ -71,11 +82,18 @@ public final class RowPartitioner implements AutoCloseable {
 
     public void addBatch(Batch batch) {
         for (Batch slice : BatchSplitter.splitBatch(batch)) {
-            addSlice(slice);
+            addSlice(slice, null);
         }
     }
 
-    private void addSlice(Batch batch) {
+    /** Like addBatch, but selector chooses the partitions instead of the key hash. */
+    public void addSelectedRows(Batch batch, RowSelector selector) {
+        for (Batch slice : BatchSplitter.splitBatch(batch)) {
+            addSlice(slice, selector);
+        }
+    }
+
+    private void addSlice(Batch batch, @Nullable RowSelector selector) {
         int rowCount = batch.rowCount();
         long stringBytes = Batches.getStringBytes(batch);
         long batchBytes = Math.clamp(
@@ -87,7 +105,10 @@ public final class RowPartitioner implements AutoCloseable {
                 Math.clamp(MAX_BUFFERED_ROW_COUNT / buffers.length, MIN_BATCH_ROW_COUNT, Batch.TARGET_ROW_COUNT);
         batchRowCount = Math.clamp(batchBytes / rowBytes, 1, maxRowCount);
         expectsFullBuffers |= rowCount >= Batch.TARGET_ROW_COUNT / 2 && stringBytes <= 16L * rowCount;
-        if (buffers.length == 1) {
+        if (selector != null) {
+            Batch flatBatch = flattenNumbers(batch);
+            selector.selectRows(flatBatch, (partition, rows, count) -> appendRows(partition, flatBatch, rows, count));
+        } else if (buffers.length == 1) {
             if (rowCount >= batchRowCount / 2) {
                 flushPartitions();
                 consumer.acceptBatch(0, Batches.compactBatch(batch, types));

@@ -1,5 +1,7 @@
 package io.nyala.execution.exchange;
 
+import io.nyala.execution.buffer.BatchSplitter;
+import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.buffer.RowPartitioner;
 import io.nyala.execution.pipeline.NodeContext;
@@ -12,13 +14,18 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
+import io.nyala.vector.LongVector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The last sink of a fragment. It coalesces small batches, and broadcasts them or partitions them by hash. */
+/** The last sink of a fragment. It coalesces small batches, and broadcasts them or partitions them by key. */
 public final class ExchangeOutput implements SinkFactory {
     /** A merge holds several decoded batches of every sender, so sorted batches take only this part of the window. */
     private static final int SORTED_BATCHES_PER_WINDOW = 8;
+
+    /** A batch of this size whose rows all have the same receivers is sent without a copy. */
+    private static final int MIN_UNBUFFERED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
 
     private final ExchangeSink exchange;
     private final List<DataType> types;
@@ -26,6 +33,7 @@ public final class ExchangeOutput implements SinkFactory {
     private final boolean isPartitioned;
     private final boolean isSorted;
     private final NodeContext context;
+    private final @Nullable KeyRouter router;
 
     /** Receives batches of the output columns of fragment's root. */
     public ExchangeOutput(Fragment fragment, ExchangeSink exchange, NodeContext context) {
@@ -33,7 +41,10 @@ public final class ExchangeOutput implements SinkFactory {
         this.exchange = exchange;
         this.context = context;
         this.types = Columns.getTypes(columns);
-        this.isPartitioned = fragment.output() == Fragment.Output.HASH;
+        this.router = fragment.output() == Fragment.Output.BOUNDS
+                ? new KeyRouter(((RoutedSink) exchange).getKeyRoutes())
+                : null;
+        this.isPartitioned = fragment.output() == Fragment.Output.HASH || router != null;
         this.isSorted = fragment.output() == Fragment.Output.BROADCAST
                 && (fragment.root() instanceof PlanNode.Sort || fragment.root() instanceof PlanNode.TopN);
         this.hashIndexes = Columns.getIndexes(columns, isPartitioned ? fragment.hashColumns() : List.of());
@@ -51,7 +62,11 @@ public final class ExchangeOutput implements SinkFactory {
         return new Sink() {
             @Override
             public void pushBatch(Batch batch) {
-                partitioner.addBatch(batch);
+                if (router == null) {
+                    partitioner.addBatch(batch);
+                } else {
+                    routeBatch(batch, router, partitioner);
+                }
             }
 
             @Override
@@ -75,6 +90,23 @@ public final class ExchangeOutput implements SinkFactory {
     @Override
     public CompletableFuture<?> finishInput() {
         return Pipeline.READY;
+    }
+
+    private void routeBatch(Batch batch, KeyRouter keyRouter, RowPartitioner partitioner) {
+        int[] receiverIndexes = batch.rowCount() < MIN_UNBUFFERED_ROW_COUNT || BatchSplitter.isOversized(batch)
+                ? null
+                : keyRouter.findCommonReceivers(getRoutingKeys(batch), batch.rowCount());
+        if (receiverIndexes == null) {
+            partitioner.addSelectedRows(
+                    batch,
+                    (slice, consumer) -> keyRouter.selectRows(getRoutingKeys(slice), slice.rowCount(), consumer));
+        } else if (receiverIndexes.length > 0) {
+            ((RoutedSink) exchange).multicastBatch(receiverIndexes, Batches.compactBatch(batch, types));
+        }
+    }
+
+    private LongVector getRoutingKeys(Batch batch) {
+        return (LongVector) batch.getColumn(hashIndexes[0]).toFlat();
     }
 
     private void sendBatch(int receiverIndex, Batch batch) {

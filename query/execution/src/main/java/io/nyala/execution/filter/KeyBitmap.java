@@ -5,32 +5,83 @@ import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.LongVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
-/** The exact set of the values of an integer key whose range is small relative to its row count. */
+/**
+ * The exact set of the values of an integer key whose range is small relative to its row count, or whose values lie in few
+ * pages of a large range, as the ids in a node's files do.
+ */
 public final class KeyBitmap {
     private static final long MAX_BITS_PER_ROW = 1024;
     private static final long ALWAYS_ALLOWED_BITS = 256 * 1024;
+
+    /** A range with more bits than this for each row is searched for empty pages. */
+    private static final long MAX_UNPAGED_BITS_PER_ROW = 32;
+
+    private static final int MIN_PAGE_SHIFT = 12;
+    private static final int ALWAYS_ALLOWED_PAGE_COUNT = 1024;
+    private static final int MIN_ROWS_PER_PAGE = 4;
+    private static final int MIN_PAGING_GAIN = 4;
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final long minimum;
     private final int size;
 
-    /** Bit i stands for minimum + i. The bit at size is always clear. */
+    private final int pageShift;
+
+    /** The first bit of each page of the range and of one more page, or size for a page without values; null if unpaged. */
+    private final int @Nullable [] pageOffsets;
+
+    /** The bit at size is always clear. */
     private final long[] words;
 
-    public KeyBitmap(LongRange range, MemoryReservation reservation) {
-        minimum = range.minimum();
-        size = (int) range.getSize();
-        reservation.addBytes(size / 8);
+    private KeyBitmap(
+            long minimum, int size, int pageShift, int @Nullable [] pageOffsets, MemoryReservation reservation) {
+        this.minimum = minimum;
+        this.size = size;
+        this.pageShift = pageShift;
+        this.pageOffsets = pageOffsets;
+        reservation.addBytes(size / 8 + (pageOffsets == null ? 0 : 4L * pageOffsets.length));
         words = new long[size / 64 + 1];
     }
 
-    public static boolean isSuitable(LongRange range, int rowCount) {
-        return range.getSize() <= Math.clamp(rowCount * MAX_BITS_PER_ROW, ALWAYS_ALLOWED_BITS, 1 << 29);
+    /** Returns an empty bitmap for the first rowCount values of key, which span range, or null if it would be too large. */
+    public static @Nullable KeyBitmap allocateBitmap(
+            LongVector key, int rowCount, LongRange range, MemoryReservation reservation) {
+        long maxSize = Math.clamp(rowCount * MAX_BITS_PER_ROW, ALWAYS_ALLOWED_BITS, 1 << 29);
+        if (range.getSize() > Math.clamp(rowCount * MAX_UNPAGED_BITS_PER_ROW, ALWAYS_ALLOWED_BITS, maxSize)) {
+            long span = range.maximum() - range.minimum();
+            int maxPageCount = Math.max(ALWAYS_ALLOWED_PAGE_COUNT, rowCount / MIN_ROWS_PER_PAGE);
+            int pageShift = Math.max(
+                    MIN_PAGE_SHIFT, Long.SIZE - Long.numberOfLeadingZeros(Long.divideUnsigned(span, maxPageCount)));
+            boolean[] hasValues = new boolean[(int) (span >>> pageShift) + 2];
+            long maxUsedPageCount = Math.min(maxSize, range.getSize() / MIN_PAGING_GAIN) >>> pageShift;
+            int usedPageCount = 0;
+            for (int row = 0; row < rowCount && usedPageCount <= maxUsedPageCount; row++) {
+                int page = key.isNull(row) ? 0 : (int) ((key.values()[row] - range.minimum()) >>> pageShift);
+                if (!hasValues[page]) {
+                    hasValues[page] = true;
+                    usedPageCount++;
+                }
+            }
+            if (usedPageCount <= maxUsedPageCount) {
+                int size = usedPageCount << pageShift;
+                return new KeyBitmap(
+                        range.minimum(), size, pageShift, assignOffsets(hasValues, pageShift, size), reservation);
+            }
+        }
+        return range.getSize() <= maxSize
+                ? new KeyBitmap(range.minimum(), (int) range.getSize(), 0, null, reservation)
+                : null;
     }
 
-    /** Returns the bit index of value, or getSize() if it is outside the range. */
+    /** Returns the bit index of value, or getSize() if it has no bit. */
     public int getOffset(long value) {
+        if (pageOffsets != null) {
+            long distance = value - minimum;
+            int page = (int) Math.min(distance >>> pageShift, pageOffsets.length - 1);
+            return Math.min(pageOffsets[page] + ((int) distance & ((1 << pageShift) - 1)), size);
+        }
         return (int) (Math.min(value - minimum + Long.MIN_VALUE, size + Long.MIN_VALUE) - Long.MIN_VALUE);
     }
 
@@ -50,7 +101,7 @@ public final class KeyBitmap {
         long pendingBits = 0;
         for (int row = firstRow; row < endRow; row++) {
             if (nulls == null || !nulls[row]) {
-                int offset = (int) (values[row] - minimum);
+                int offset = getOffset(values[row]);
                 if (offset >>> 6 != wordIndex) {
                     setBits(wordIndex, pendingBits, isConcurrent);
                     wordIndex = offset >>> 6;
@@ -60,6 +111,15 @@ public final class KeyBitmap {
             }
         }
         setBits(wordIndex, pendingBits, isConcurrent);
+    }
+
+    private static int[] assignOffsets(boolean[] hasValues, int pageShift, int size) {
+        int[] offsets = new int[hasValues.length];
+        int usedPageCount = 0;
+        for (int page = 0; page < offsets.length; page++) {
+            offsets[page] = hasValues[page] ? usedPageCount++ << pageShift : size;
+        }
+        return offsets;
     }
 
     private void setBits(int wordIndex, long bits, boolean isConcurrent) {

@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index of one integer key with a small range, without hashing or key comparison. A bitmap tells which values
- * occur. The head of a value's chain is at its offset in the range or, if the range is sparse, at its rank in the bitmap.
+ * The index of one integer key that fits a KeyBitmap, without hashing or key comparison. A bitmap tells which values
+ * occur. The head of a value's chain is at its offset in the bitmap or, if that is sparse, at its rank.
  */
 final class DenseJoinIndex extends JoinIndex {
     private static final int MAX_DIRECT_ENTRIES_PER_ROW = 4;
@@ -27,10 +27,10 @@ final class DenseJoinIndex extends JoinIndex {
     /** The first row of each chain plus one, or 0. */
     private int[] heads = new int[0];
 
-    DenseJoinIndex(LongRange range, BuildScope scope) {
+    DenseJoinIndex(LongRange range, KeyBitmap bitmap, BuildScope scope) {
         super(scope);
         this.range = range;
-        this.bitmap = new KeyBitmap(range, scope.reservation());
+        this.bitmap = bitmap;
     }
 
     LongRange getRange() {

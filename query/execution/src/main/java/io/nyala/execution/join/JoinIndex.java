@@ -33,8 +33,9 @@ abstract sealed class JoinIndex permits DenseJoinIndex, HashJoinIndex, KeylessJo
                 && !hasIncludedNull(key, isExcluded, scope.rowCount())) {
             LongVector includedKey = key.withNulls(isExcluded);
             LongRange range = LongRange.of(includedKey, scope.rowCount());
-            if (KeyBitmap.isSuitable(range, scope.rowCount())) {
-                DenseJoinIndex index = new DenseJoinIndex(range, scope);
+            KeyBitmap bitmap = KeyBitmap.allocateBitmap(includedKey, scope.rowCount(), range, scope.reservation());
+            if (bitmap != null) {
+                DenseJoinIndex index = new DenseJoinIndex(range, bitmap, scope);
                 return index.addRows(includedKey, scope).thenApply(_ -> index);
             }
         }

@@ -60,8 +60,8 @@ public final class KeyFilter implements FilterProvider {
         int rowCount = scope.rowCount();
         if (key instanceof LongVector longs) {
             range = LongRange.of(longs, rowCount);
-            if (KeyBitmap.isSuitable(range, rowCount)) {
-                KeyBitmap newBitmap = new KeyBitmap(range, scope.reservation());
+            KeyBitmap newBitmap = KeyBitmap.allocateBitmap(longs, rowCount, range, scope.reservation());
+            if (newBitmap != null) {
                 bitmap = newBitmap;
                 return scope.processRows(
                         (firstRow, endRow) -> newBitmap.addValues(longs, firstRow, endRow, scope.isConcurrent()));

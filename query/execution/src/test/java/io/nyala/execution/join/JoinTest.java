@@ -109,6 +109,25 @@ class JoinTest {
                 expectedRows);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1 << 18, 1 << 22, 1L << 27, 1L << 61})
+    void findsKeysInFewRunsOfALargeRange(long runDistance) {
+        Random random = new Random(runDistance);
+        List<DataType> types = List.of(DataType.BIGINT, TestRows.DENSE);
+        List<List<Object>> leftRows =
+                new ArrayList<>(List.of(createRow(Long.MIN_VALUE, 0L), createRow(Long.MAX_VALUE, 0L)));
+        List<List<Object>> rightRows = new ArrayList<>();
+        for (long index = 0; index < 600; index++) {
+            long key = random.nextInt(-3, 4) * runDistance + random.nextInt(-5000, 5000);
+            rightRows.add(createRow(index % 50 == 0 ? null : key, index));
+            leftRows.add(createRow(key, index));
+            leftRows.add(createRow(key + (random.nextLong(-1, 2) << random.nextInt(Long.SIZE)), index));
+        }
+        for (JoinKind kind : List.of(JoinKind.INNER, JoinKind.FULL)) {
+            checkJoin(new Scenario(kind, List.of(NullMatching.NEVER), false), types, leftRows, rightRows);
+        }
+    }
+
     @Test
     void distinguishesKeysWhoseHashTagsCollide() {
         List<DataType> types = List.of(DataType.TEXT, TestRows.DENSE);

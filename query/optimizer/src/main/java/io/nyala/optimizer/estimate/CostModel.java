@@ -32,6 +32,14 @@ public final class CostModel {
     /** One sender and receiver pair of an exchange, which carries at least one message. */
     private static final double STREAM_NANOS = 40_000;
 
+    /** Finding, sending and indexing one key range of an exchange that is routed by file bounds. */
+    private static final double ROUTED_RANGE_NANOS = 2000;
+
+    /** How much more than a receiver of a shuffle one node may process, and what it may process in any case. */
+    private static final double MAX_IMBALANCE = 1.5;
+
+    private static final double ALWAYS_BALANCED_BYTES = 16 << 20;
+
     /** The set-up of a fragment on one node, and the latency of waiting for it. */
     private static final double STAGE_NANOS = 400_000;
 
@@ -104,11 +112,11 @@ public final class CostModel {
                 + receiverCount * estimateTransfer(rows);
     }
 
-    private double estimateBroadcast(Estimate probe, Estimate build) {
+    public double estimateBroadcast(Estimate probe, Estimate build) {
         return estimateBroadcast(build, build.nodeCount(), probe.nodeCount());
     }
 
-    private double estimatePartitioning(Estimate probe, Estimate build) {
+    public double estimatePartitioning(Estimate probe, Estimate build) {
         int receiverCount = estimateReceiverCount(
                 probe.getTotalBytes() + build.getTotalBytes(), Math.max(probe.nodeCount(), build.nodeCount()));
         return estimateShuffle(probe, probe.nodeCount(), receiverCount)
@@ -153,6 +161,19 @@ public final class CostModel {
 
     public double estimateShuffle(Estimate input, int senderCount, int receiverCount) {
         return estimateTransfer(input) + (double) senderCount * receiverCount * STREAM_NANOS;
+    }
+
+    /** Returns the cost of sending each row of input to the nodes whose files may hold its key. */
+    public double estimateRouting(Estimate input, RouteEstimate route, int senderCount, int receiverCount) {
+        return route.estimateCopyCount(receiverCount) * estimateTransfer(input)
+                + Math.min(route.filePairCount(), (double) senderCount * receiverCount) * STREAM_NANOS
+                + route.filePairCount() * ROUTED_RANGE_NANOS;
+    }
+
+    /** Returns the most of byteCount bytes that one node can process without being slower than their shuffle. */
+    public double getMaxBalancedBytes(double byteCount, int senderCount) {
+        return Math.max(
+                ALWAYS_BALANCED_BYTES, MAX_IMBALANCE * byteCount / estimateReceiverCount(byteCount, senderCount));
     }
 
     /** Returns the cost of one more fragment on nodeCount nodes. */

@@ -2,6 +2,7 @@ package io.nyala.optimizer.fragment;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.Fragment.Placement;
 import io.nyala.plan.PlanNode;
@@ -41,6 +42,14 @@ record Distribution(List<Branch> branches, List<Set<Column>> partitioning) {
     /** Whether rows that agree in columns are on the same node. */
     boolean isGroupedBy(List<Column> columns) {
         return isOnCoordinator() || findKeyIndexes(columns) != null;
+    }
+
+    /** Returns the scan column of this fragment that the values of column come from, or null. */
+    @Nullable
+    KeyOrigin findOrigin(Column column) {
+        return branches.size() == 1
+                ? KeyOrigin.findInFragment(branches.getFirst().node(), column)
+                : null;
     }
 
     /** Returns the index in columns of each partitioning column, or null if the rows are not partitioned by columns. */

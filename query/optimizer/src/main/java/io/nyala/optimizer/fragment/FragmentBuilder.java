@@ -14,7 +14,10 @@ import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
+import io.nyala.optimizer.partition.ScanRanges;
+import io.nyala.optimizer.state.JoinRoute;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.DistributedPlan;
@@ -27,9 +30,13 @@ import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.SortKey;
+import io.nyala.plan.routing.BoundsRouting;
+import io.nyala.plan.routing.BoundsRouting.FileRanges;
+import io.nyala.plan.routing.KeyRange;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -40,6 +47,10 @@ final class FragmentBuilder {
     private final CostModel costModel;
     private final List<Fragment> fragments = new ArrayList<>();
     private final List<ScanFiles> scans = new ArrayList<>();
+
+    /** By scan id, the scans with their whole filters. */
+    private final List<TableScan> logicalScans = new ArrayList<>();
+
     private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
     FragmentBuilder(PlanningState state) {
@@ -71,6 +82,7 @@ final class FragmentBuilder {
         TableScan node = new TableScan(
                 scans.size(), scan.tableId(), scan.tableName(), columns, filter, scan.outputs(), isReplicated);
         scans.add(new ScanFiles(pruned.getTable(), files));
+        logicalScans.add(scan);
         return new Branch(node, Placement.SOURCE, 0, costModel.estimateScanNodeCount(files.size()), Branch.ANY_GROUP);
     }
 
@@ -121,6 +133,44 @@ final class FragmentBuilder {
                 Plans.mapList(hashColumns, Set::of));
     }
 
+    /** Returns a node that receives the rows of input whose keys may occur in the local files of route's receiver. */
+    PlanNode routeRows(Distribution input, Estimate estimate, JoinRoute route, boolean keepsUnmatchedRows) {
+        KeyOrigin sender = route.sender();
+        BoundsRouting routing = new BoundsRouting(
+                getFileRanges(route.receiver()),
+                sender == null ? null : getFileRanges(sender),
+                keepsUnmatchedRows,
+                estimate.rowCount());
+        return combineSources(input, estimate, branch -> {
+            PlanNode source = createSource(branch, Fragment.Output.BOUNDS, List.of(route.getSentKey()));
+            fragments.add(fragments.removeLast().withRouting(routing));
+            return source;
+        });
+    }
+
+    /** @param origin in a fragment of this plan */
+    ScanRanges getRanges(KeyOrigin origin) {
+        return pruner.getRanges(logicalScans.get(origin.scan().scanId()), origin.column());
+    }
+
+    /** Drops the files of origin whose ranges intersect none of other, except for one if that would leave none. */
+    void removeUnmatchedFiles(KeyOrigin origin, KeyOrigin other) {
+        if (!origin.isFilterable()) {
+            return;
+        }
+        Map<Long, KeyRange> ranges = getRanges(origin).getRangesByFileId();
+        ScanRanges otherRanges = getRanges(other);
+        ScanFiles scan = scans.get(origin.scan().scanId());
+        List<DataFile> files = Plans.filterList(scan.files(), file -> {
+            KeyRange range = ranges.get(file.fileId());
+            return range != null && otherRanges.countOverlaps(range) > 0;
+        });
+        scans.set(
+                origin.scan().scanId(),
+                new ScanFiles(
+                        scan.table(), files.isEmpty() ? List.of(scan.files().getFirst()) : files));
+    }
+
     /** Ends branch in a fragment that keeps its rows, and returns a branch that reads all their columns. */
     Branch shareRows(Branch branch) {
         int fragmentId = addFragment(branch, Fragment.Output.LOCAL, List.of());
@@ -132,6 +182,10 @@ final class FragmentBuilder {
                 branch.placement() == Placement.COORDINATOR
                         ? Branch.ANY_GROUP
                         : fragments.getLast().hashGroup());
+    }
+
+    private FileRanges getFileRanges(KeyOrigin origin) {
+        return new FileRanges(origin.scan().scanId(), getRanges(origin).getRangesByFileId());
     }
 
     private PlanNode combineSources(Distribution input, Estimate estimate, Function<Branch, PlanNode> sourceFactory) {

@@ -8,8 +8,10 @@ import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.partition.ScanRanges;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.ColumnRenamer;
+import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
@@ -120,7 +122,7 @@ public final class Fragmenter {
             case SecurityBarrier barrier -> distributePlan(barrier.input(), preference);
             case Project project -> distributeProject(project, preference);
             case Unary unary -> distributeUnary(unary, preference.keys);
-            case Join join -> joinDistributor.distributeJoin(join);
+            case Join join -> joinDistributor.distributeJoin(join, preference.keys);
             case UnionAll union -> distributeUnion(union);
             case SharedScan scan -> distributeSharedScan(scan, preference.keys);
             case RecursiveUnion _ ->
@@ -235,7 +237,36 @@ public final class Fragmenter {
         Estimate estimate = estimator.estimateNode(node);
         List<Column> hashColumns = chooseHashColumns(estimate, columns, preferredKeys);
         Distribution input = distributeForKeys(node, hashColumns);
-        return input.isGroupedBy(columns) ? input : groupRows(input, estimate, hashColumns);
+        return input.isGroupedBy(columns) || isGroupedByFile(input, estimate, columns)
+                ? input
+                : groupRows(input, estimate, hashColumns);
+    }
+
+    /**
+     * Whether the rows that agree in one of keys come from one file, and are spread as evenly as after a shuffle.
+     *
+     * @param rows what would otherwise be shuffled
+     */
+    private boolean isGroupedByFile(Distribution input, Estimate rows, List<Column> keys) {
+        if (!context.isEnabled(OptionalRule.GROUP_BY_BOUNDS)
+                || !context.acceptsRewrite(!isSmall(rows.getTotalBytes(), input))) {
+            return false;
+        }
+        double maxNodeFraction =
+                costModel.getMaxBalancedBytes(rows.getTotalBytes(), input.getNodeCount()) / rows.getTotalBytes();
+        for (Column key : keys) {
+            KeyOrigin origin = input.findOrigin(key);
+            if (origin != null && !origin.isNullExtended()) {
+                ScanRanges ranges = builder.getRanges(origin);
+                if (ranges.isDisjoint()
+                        && ranges.getNullableFileCount() <= 1
+                        && context.acceptsRewrite(
+                                Math.max(ranges.getMaxRowFraction(), 1.0 / input.getNodeCount()) <= maxNodeFraction)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns the preferred ones among keys if they spread the rows evenly, and otherwise all keys. */
@@ -272,7 +303,7 @@ public final class Fragmenter {
         Distribution states = distributeGroupingSets(aggregate.input(), steps);
         if (states == null) {
             Distribution input = distributeForKeys(aggregate.input(), hashColumns);
-            if (input.isGroupedBy(aggregate.keys())) {
+            if (input.isGroupedBy(aggregate.keys()) || isGroupedByFile(input, stateEstimate, aggregate.keys())) {
                 return input.addOperator(aggregate);
             }
             states = input.addOperator(steps.createPartialStep());

@@ -7,8 +7,10 @@ import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.state.JoinRoute;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.state.Replication;
+import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
@@ -23,7 +25,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Brings the inputs of a join together at the least cost: by replication, broadcast, shuffle or gather. */
+/** Brings the inputs of a join together at the least cost: by replication, broadcast, file bounds, shuffle or gather. */
 final class JoinDistributor {
     private final PlanningState state;
     private final PlanningContext context;
@@ -41,7 +43,8 @@ final class JoinDistributor {
         this.state = state;
     }
 
-    Distribution distributeJoin(Join join) {
+    /** @param preferredKeys the columns by which the consumer groups or joins the rows */
+    Distribution distributeJoin(Join join, List<Column> preferredKeys) {
         Estimate probe = estimator.estimateNode(join.left());
         Estimate build = estimator.estimateNode(join.right());
         // A NULL in a NULL-aware key concerns the rows of every node, so that key cannot partition them.
@@ -62,7 +65,14 @@ final class JoinDistributor {
         if (keys.isEmpty() && left.branches().size() > 1) {
             return joinBranches(join, builder.gatherRows(left, probe), builder.gatherRows(right, build));
         }
-        if (keys.isEmpty() || (canBroadcast && isBroadcastCheapest(join, left, right, keys))) {
+        boolean isBroadcast = keys.isEmpty() || (canBroadcast && isBroadcastCheapest(join, left, right, keys));
+        JoinRoute route = context.acceptsRewrite(!isSmall)
+                ? chooseRoute(join, left, right, keys, preferredKeys, isBroadcast)
+                : null;
+        if (route != null) {
+            return joinRouted(join, left, right, route);
+        }
+        if (isBroadcast) {
             Branch branch = left.branches().getFirst();
             PlanNode node = replaceInputs(join, branch.node(), builder.broadcastRows(right, build, branch.nodeCount()));
             return new Distribution(List.of(branch.withNode(node)), left.partitioning());
@@ -121,6 +131,48 @@ final class JoinDistributor {
             cost += costModel.estimateShuffle(build, right == null ? 1 : right.getNodeCount(), receiverCount);
         }
         return cost;
+    }
+
+    private @Nullable JoinRoute chooseRoute(
+            Join join,
+            Distribution left,
+            Distribution right,
+            List<JoinKey> keys,
+            List<Column> preferredKeys,
+            boolean isBroadcast) {
+        Estimate build = estimator.estimateNode(join.right());
+        double cost = isBroadcast
+                ? costModel.estimateBroadcast(build, right.getNodeCount(), left.getNodeCount())
+                : estimatePartitionedCost(join, left, right, keys);
+        return JoinRoute.chooseRoute(
+                join,
+                new JoinRoute.Input(estimator.estimateNode(join.left()), left.getNodeCount(), left::findOrigin),
+                new JoinRoute.Input(build, right.getNodeCount(), right::findOrigin),
+                preferredKeys,
+                new JoinRoute.Alternative(cost, isBroadcast),
+                builder::getRanges,
+                state);
+    }
+
+    /** Joins on the nodes of the input that route does not send. */
+    private Distribution joinRouted(Join join, Distribution left, Distribution right, JoinRoute route) {
+        boolean keepsLeft = join.kind().keepsUnmatchedLeftRows();
+        boolean keepsRight = join.kind().keepsUnmatchedRightRows();
+        boolean keepsSentRows = route.sendsLeft() ? keepsLeft : keepsRight;
+        KeyOrigin sender = route.sender();
+        if (sender != null && !keepsSentRows) {
+            builder.removeUnmatchedFiles(sender, route.receiver());
+        }
+        if (sender != null && !(route.sendsLeft() ? keepsRight : keepsLeft)) {
+            builder.removeUnmatchedFiles(route.receiver(), sender);
+        }
+        Estimate sentRows = estimator.estimateNode(route.sendsLeft() ? join.left() : join.right());
+        PlanNode received = builder.routeRows(route.sendsLeft() ? left : right, sentRows, route, keepsSentRows);
+        Branch local = (route.sendsLeft() ? right : left).branches().getFirst();
+        return Distribution.createUnpartitioned(local.withNode(
+                route.sendsLeft()
+                        ? replaceInputs(join, received, local.node())
+                        : replaceInputs(join, local.node(), received)));
     }
 
     /** Shuffles each input unless it is already partitioned by the same keys as the other. */

@@ -46,11 +46,14 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionPruner {
     private record CacheKey(long tableId, List<Expression> conjuncts) {}
 
+    private record RangesKey(PrunedScan files, Column column) {}
+
     private record OrderedFile(DataFile file, @Nullable Object bound) {}
 
     private final PlanningContext context;
     private final Map<CacheKey, PrunedScan> partitionsByKeyConjuncts = new HashMap<>();
     private final Map<CacheKey, PrunedScan> filesByConjuncts = new HashMap<>();
+    private final Map<RangesKey, ScanRanges> rangesByColumn = new HashMap<>();
     private final Map<Column, SortKey> preferredOrders = new HashMap<>();
 
     public PartitionPruner(PlanningContext context) {
@@ -93,6 +96,14 @@ public final class PartitionPruner {
         }
         files.sort((left, right) -> Values.compareValues(left.bound(), right.bound()));
         return Plans.mapList(files, OrderedFile::file);
+    }
+
+    /** Returns the ranges of column, for which KeyOrigin.hasRanges must hold, in the files of scan. */
+    public ScanRanges getRanges(TableScan scan, Column column) {
+        return rangesByColumn.computeIfAbsent(new RangesKey(pruneScan(scan), column), key -> {
+            ScanBounds scanBounds = new ScanBounds(getTable(scan), scan, true);
+            return new ScanRanges(key.files, scanBounds, scanBounds.findColumnIndex(column));
+        });
     }
 
     void preferOrder(SortKey key) {

@@ -25,6 +25,7 @@ import io.nyala.plan.PlanNode.VirtualScan;
 import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.routing.BoundsRouting;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -88,7 +89,7 @@ final class PlanValidator {
                     receivedIds.add(source.fragmentId());
                 }
             }
-            if (fragment.output() == Fragment.Output.HASH || fragment.output() == Fragment.Output.BROADCAST) {
+            if (fragment.output() != Fragment.Output.RESULT && fragment.output() != Fragment.Output.LOCAL) {
                 sentIds.add(fragment.id());
             }
         }
@@ -165,9 +166,19 @@ final class PlanValidator {
                     sender,
                     "sends other types than its receiver reads");
             checkFragment(
-                    sender.output() == Fragment.Output.BROADCAST || fragment.placement() == Placement.HASH,
+                    sender.output() != Fragment.Output.HASH || fragment.placement() == Placement.HASH,
                     fragment,
                     "receives a shuffle, and must run on hash nodes");
+            BoundsRouting routing = sender.routing();
+            checkFragment(
+                    routing == null
+                            || PlanTraversal.containsNode(
+                                    fragment.root(),
+                                    other -> other instanceof TableScan scan
+                                            && scan.scanId()
+                                                    == routing.receiverFiles().scanId()),
+                    fragment,
+                    "lacks the scan by whose bounds its input is routed");
         }
         if (node instanceof SharedScan scan) {
             Fragment producer = fragments.get(scan.sharedId());

@@ -1,11 +1,14 @@
 package io.nyala.optimizer.state;
 
 import io.nyala.function.EvaluationContext;
+import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.estimate.PlanCost;
 import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -13,6 +16,7 @@ import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanTraversal;
+import java.util.List;
 
 /** The services and caches that the passes of one statement share. */
 public record PlanningState(
@@ -45,10 +49,36 @@ public record PlanningState(
 
     /** Whether the probe rows of join, whose build side has been chosen, are expected to cross an exchange. */
     public boolean isShuffled(Join join) {
-        return !Plans.isLeftDriven(join.kind())
-                || (!join.keys().isEmpty()
-                        && !costModel.prefersBroadcast(
+        if (isBroadcast(join)) {
+            return false;
+        }
+        JoinRoute.Input left = createRouteInput(join.left());
+        JoinRoute.Input right = createRouteInput(join.right());
+        JoinRoute route = JoinRoute.chooseRoute(
+                join,
+                left,
+                right,
+                List.of(),
+                new JoinRoute.Alternative(costModel.estimatePartitioning(left.rows(), right.rows()), false),
+                origin -> pruner.getRanges(origin.scan(), origin.column()),
+                this);
+        return route == null || route.sendsLeft() || !context.isEnabled(OptionalRule.CHECK_BENEFITS);
+    }
+
+    private boolean isBroadcast(Join join) {
+        return Plans.isLeftDriven(join.kind())
+                && (join.keys().isEmpty()
+                        || costModel.prefersBroadcast(
                                 estimator.estimateNode(join.left()), estimator.estimateNode(join.right())));
+    }
+
+    private JoinRoute.Input createRouteInput(PlanNode node) {
+        Estimate rows = estimator.estimateNode(node);
+        return new JoinRoute.Input(
+                rows,
+                rows.nodeCount(),
+                column ->
+                        KeyOrigin.findOrigin(node, column, (join, input) -> input == join.left() && isBroadcast(join)));
     }
 
     public ColumnAllocator getAllocator() {

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.plan.routing.KeyRoutes;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
@@ -89,7 +90,9 @@ public final class ExchangeService {
         return inbox;
     }
 
-    public Outbox openOutbox(StreamSource source, List<Endpoint> receivers, StreamListener listener) {
+    /** @param keyRoutes null unless the output is routed by file bounds */
+    public Outbox openOutbox(
+            StreamSource source, List<Endpoint> receivers, @Nullable KeyRoutes keyRoutes, StreamListener listener) {
         long windowBytes =
                 Math.clamp(memory.getInboxBytes() / source.senderCount(), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         String localName = transport.getLocalIdentity().name();
@@ -120,7 +123,7 @@ public final class ExchangeService {
                             ? whole -> receiveFrame(whole, null)
                             : whole -> getDataConnection(receiver).send(MessageTypes.FRAME, whole)));
         }
-        return new Outbox(streams, () -> listener.finishFragmentOutput(source.isReplaceable()));
+        return new Outbox(streams, keyRoutes, () -> listener.finishFragmentOutput(source.isReplaceable()));
     }
 
     /** @param connection the route for credit, or null for a frame that arrived in a report */

@@ -1,20 +1,25 @@
 package io.nyala.worker.exchange;
 
 import com.google.protobuf.ByteString;
-import io.nyala.execution.exchange.ExchangeSink;
+import io.nyala.execution.exchange.RoutedSink;
+import io.nyala.plan.routing.KeyRoutes;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BatchCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The output of one fragment on this node: one stream per node of the consuming fragment. */
-public final class Outbox implements ExchangeSink {
+public final class Outbox implements RoutedSink {
     private final List<OutboundStream> streams;
+    private final @Nullable KeyRoutes keyRoutes;
     private final Runnable finishListener;
 
-    Outbox(List<OutboundStream> streams, Runnable finishListener) {
+    Outbox(List<OutboundStream> streams, @Nullable KeyRoutes keyRoutes, Runnable finishListener) {
+        this.keyRoutes = keyRoutes;
         this.streams = streams;
         this.finishListener = finishListener;
     }
@@ -48,6 +53,20 @@ public final class Outbox implements ExchangeSink {
     @Override
     public void broadcastBatch(Batch batch) {
         sendToStreams(streams, batch);
+    }
+
+    @Override
+    public KeyRoutes getKeyRoutes() {
+        return Objects.requireNonNull(keyRoutes);
+    }
+
+    @Override
+    public void multicastBatch(int[] receiverIndexes, Batch batch) {
+        List<OutboundStream> receivers = new ArrayList<>(receiverIndexes.length);
+        for (int receiverIndex : receiverIndexes) {
+            receivers.add(streams.get(receiverIndex));
+        }
+        sendToStreams(receivers, batch);
     }
 
     @Override

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The sending side of one fragment's streams on this node.
  *
  * @param senderIndex the node whose output this is; for a backup scan, the node that it may replace
- * @param senderCount the number of nodes that run the fragment, which share each receiver's buffer
+ * @param senderCount the number of nodes of the fragment that share a receiver's buffer
  * @param isReplaceable whether backup scans may replace the output
  * @param backup null unless this is a backup scan
  */

@@ -1,0 +1,96 @@
+package io.nyala.testing.fault.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.fault.query.QueryCluster.Fault;
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each attempt of a join that is routed by file bounds has its own routes, and a backup scan has those of its original. */
+class RoutedJoinFaultTest {
+    private static final String FORCE_ROUTING =
+            "SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs,replicate_scans'";
+    private static final String ROUTED_JOIN =
+            "SELECT count(*), sum(o.id), sum(l.id) FROM orders o FULL JOIN lines l ON o.id = l.id";
+    private static final List<String> EXPECTED_ROW = List.of("31000", "450015000", "480015000");
+
+    private static QueryCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException, SQLException {
+        cluster = new QueryCluster(directory, 1);
+        cluster.nodes.executeSql(
+                0,
+                "CREATE TABLE orders PARTITIONED BY (part) AS SELECT id, id / 16000 AS part FROM generate_series(1, 30000) id");
+        cluster.nodes.executeSql(
+                0,
+                "CREATE TABLE lines PARTITIONED BY (part) AS SELECT id, id / 1000 + id % 2 AS part FROM generate_series(1001, 31000) id");
+        try (Connection connection = cluster.openSession(0, FORCE_ROUTING)) {
+            assertThat(LocalCluster.executeSql(connection, "EXPLAIN " + ROUTED_JOIN)
+                            .toString())
+                    .contains("output: bounds");
+        }
+    }
+
+    @AfterEach
+    void repairCluster() {
+        cluster.repairCluster();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void laterAttemptRoutesToOtherReplicas() throws SQLException {
+        try (Connection connection = cluster.openSession(0, FORCE_ROUTING)) {
+            Await.waitUntil("a routed join has several attempts", () -> {
+                for (String workerName : List.of("worker-3", "worker-4", "worker-5")) {
+                    cluster.injectFault(Fault.FREEZE, workerName);
+                    verifyJoin(connection);
+                    cluster.nodes.resumeNodes(workerName);
+                }
+                return hasJoinWith(connection, "attempt_count > 1");
+            });
+        }
+    }
+
+    @Test
+    void backupScansReplaceALateSender() throws SQLException {
+        try (Connection connection = cluster.openSession(1, FORCE_ROUTING)) {
+            Await.waitUntil("a routed join has backup scans", () -> {
+                for (String workerName : List.of("worker-3", "worker-4", "worker-5")) {
+                    cluster.proxy.setDelay(workerName, Duration.ofMillis(100));
+                    verifyJoin(connection);
+                    cluster.proxy.setDelay(workerName, Duration.ZERO);
+                }
+                return hasJoinWith(connection, "backup_scan_count > 0 AND attempt_count = 1");
+            });
+        }
+    }
+
+    private static void verifyJoin(Connection connection) {
+        QueryCluster.Result result = QueryCluster.runQuery(connection, ROUTED_JOIN);
+        assertThat(result.error()).isNull();
+        assertThat(result.rows()).isEqualTo(List.of(EXPECTED_ROW));
+    }
+
+    private static boolean hasJoinWith(Connection connection, String condition) throws SQLException {
+        return !LocalCluster.executeSql(
+                        connection,
+                        "SELECT 1 FROM system.queries WHERE text = '%s' AND %s".formatted(ROUTED_JOIN, condition))
+                .isEmpty();
+    }
+}
