@@ -72,6 +72,9 @@ enum ComparisonCase {
     STRUCT_FILTER("SELECT sum(gps.heading) FROM readings WHERE gps.speed < 1000 AND engine.status.state = 'state 3'"),
     MAP_SUBSCRIPT("SELECT tags['door'], count(*) FROM readings GROUP BY 1 ORDER BY 1"),
     LIST_SUBSCRIPT("SELECT sum(stops[2].minutes) FROM readings"),
+    LIST_EXISTS(
+            "SELECT count(*) FROM readings WHERE EXISTS (SELECT 1 FROM unnest(stops) AS u (stop) WHERE stop.code = 7)"),
+    LIST_AGGREGATE("SELECT max((SELECT sum(stop.minutes) FROM unnest(stops) AS u (stop))) FROM readings"),
     LIST_UNNEST(
             "SELECT stop.code, sum(stop.minutes) FROM (SELECT unnest(stops) AS stop FROM readings) s GROUP BY 1 ORDER BY 1"),
     UNNEST("SELECT sum(element) FROM facts, unnest(ARRAY[small_key, dense_key, skewed_key]) AS elements (element)");

@@ -25,6 +25,7 @@ import io.nyala.parser.ast.SqlExpression.CaseWhen;
 import io.nyala.parser.ast.SqlExpression.Collate;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.Constant;
+import io.nyala.parser.ast.SqlExpression.ConstantKind;
 import io.nyala.parser.ast.SqlExpression.DefaultValue;
 import io.nyala.parser.ast.SqlExpression.DistinctTest;
 import io.nyala.parser.ast.SqlExpression.Exists;
@@ -174,6 +175,11 @@ final class ExpressionBinder {
 
     private static Expression bindSubscript(Scope scope, Subscript subscript) {
         Expression container = bindExpression(scope, subscript.array());
+        if (container.type().kind() == TypeKind.STRUCT
+                && subscript.index() instanceof Constant name
+                && name.kind() == ConstantKind.STRING) {
+            return selectStructField(container, name.text());
+        }
         return FunctionRegistry.buildSubscript(
                 container,
                 container.type().kind() == TypeKind.MAP

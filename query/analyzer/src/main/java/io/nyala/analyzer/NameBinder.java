@@ -38,6 +38,15 @@ final class NameBinder {
                 < reference.parts().size();
     }
 
+    /** Whether the qualifier of star names no relation, but a struct. */
+    static boolean expandsStruct(Scope scope, Star star) {
+        List<String> parts = new ArrayList<>(star.qualifier());
+        parts.add("*");
+        return star.excludedColumns().isEmpty()
+                && selectsField(scope, new ColumnReference(parts, star.position()))
+                && findItem(scope, star.qualifier()) == null;
+    }
+
     /** Returns how many leading parts of a dotted name identify a column. The others select fields of a struct. */
     static int countColumnParts(Scope scope, List<String> parts) {
         for (int count = Math.min(parts.size(), MAX_QUALIFIER_LENGTH + 1); count > 1; count--) {

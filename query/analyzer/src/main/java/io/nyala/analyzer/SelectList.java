@@ -46,6 +46,11 @@ final class SelectList {
         SqlExpression syntax = item.expression();
         int position = syntax.position();
         switch (syntax) {
+            case Star star
+            when NameBinder.expandsStruct(scope, star) ->
+                ExpressionBinder.bindRecordFields(
+                                scope, new FieldAccess(new ColumnReference(star.qualifier(), position), null, position))
+                        .forEach(field -> addField(field.name(), field, position));
             case Star star ->
                 NameBinder.expandStar(scope, star).forEach(field -> addField(field.name(), field, position));
             case FieldAccess access

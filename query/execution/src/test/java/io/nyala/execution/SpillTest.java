@@ -95,6 +95,19 @@ class SpillTest {
     }
 
     @Test
+    void groupsAndSortsByArraysOfStructs() {
+        long keyCount = ROW_COUNT / 10;
+        PlanNode series = engine.createSeries(2 * keyCount);
+        Expression stops = FunctionRegistry.buildArray(List.of(FunctionRegistry.resolveCall(
+                "named_struct", List.of(new Literal("code", DataType.TEXT), getRemainder(getId(series), keyCount)))));
+        Column key = engine.createColumn(stops.type());
+        PlanNode rows = new PlanNode.Project(series, List.of(getId(series), key), List.of(getId(series), stops));
+        PlanNode sort = new PlanNode.Sort(groupByKey(rows), List.of(new SortKey(key, true, false)));
+        assertThat(runSpilling(new PlanNode.Limit(sort, keyCount - 8, 1)))
+                .containsExactly(createRow(List.of(List.of(7L)), keyCount + 7));
+    }
+
+    @Test
     void mergesSortedRuns() {
         PlanNode rows = createRows(ROW_COUNT, ROW_COUNT / 2);
         PlanNode sort = new PlanNode.Sort(

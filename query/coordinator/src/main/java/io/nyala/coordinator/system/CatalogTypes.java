@@ -45,6 +45,9 @@ final class CatalogTypes {
     private CatalogTypes() {}
 
     static String getName(DataType type) {
+        if (type.isNested()) {
+            return TypeKind.JSON.getCatalogName();
+        }
         return type.kind() == TypeKind.ARRAY
                 ? "_" + getName(type.getElementType())
                 : type.kind().getCatalogName();

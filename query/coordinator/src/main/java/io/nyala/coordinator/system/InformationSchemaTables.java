@@ -7,6 +7,7 @@ import io.nyala.metadata.Grant;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
+import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
 import java.util.List;
 import java.util.function.Function;
@@ -223,7 +224,8 @@ final class InformationSchemaTables {
     }
 
     private static TypeKind getKind(Attribute attribute) {
-        return attribute.column().type().kind();
+        DataType type = attribute.column().type();
+        return type.isNested() ? TypeKind.JSON : type.kind();
     }
 
     private static String formatFlag(boolean flag) {

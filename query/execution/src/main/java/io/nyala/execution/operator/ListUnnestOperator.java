@@ -87,7 +87,9 @@ public final class ListUnnestOperator implements Operator {
             DataType type = node.calls().get(index).arguments().getFirst().type();
             FlatVector elements = gatherElements(arguments[index], type.getElementType(), inputRows, offsets);
             columns.addAll(
-                    type.kind() == TypeKind.MAP ? List.of(((StructVector) elements).fields()) : List.of(elements));
+                    type.kind() == TypeKind.MAP && elements instanceof StructVector entries
+                            ? List.of(entries.getField(0), entries.getField(1))
+                            : List.of(elements));
         }
         if (node.ordinality() != null) {
             long[] ordinalities = new long[rowCount];

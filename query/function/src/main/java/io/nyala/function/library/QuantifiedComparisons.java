@@ -44,8 +44,9 @@ public final class QuantifiedComparisons {
             throw new NyalaException(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }
         Expression value = test instanceof Comparison comparison ? comparison.left() : Coercions.resolveUnknown(left);
-        Expression elements =
-                Coercions.coerceExpression(array, CommonTypes.getArrayType(elementType), CoercionContext.IMPLICIT);
+        Expression elements = array.type().isNested()
+                ? array
+                : Coercions.coerceExpression(array, CommonTypes.getArrayType(elementType), CoercionContext.IMPLICIT);
         return new Call(
                 FUNCTION_NAME,
                 List.of(value, elements, new Literal(symbol, DataType.TEXT), new Literal(isAll, DataType.BOOLEAN)),

@@ -12,6 +12,7 @@ import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
@@ -82,6 +83,7 @@ public final class PushFields implements OptimizerRule {
             case TableScan scan -> pushIntoScan(scan, requests);
             case Project project -> pushThroughProject(project, requests);
             case Unnest unnest -> pushThroughUnnest(unnest, requests);
+            case DependentJoin join -> pushThroughSubquery(join, requests);
             case UnionAll union when !requests.isEmpty() -> pushThroughUnion(union, requests);
             case Filter _, Join _, Sort _, TopN _, Limit _, Window _, SecurityBarrier _ ->
                 pushIntoInputs(node, requests);
@@ -166,6 +168,23 @@ public final class PushFields implements OptimizerRule {
         Result result = pushIntoInputs(new Unnest(unnest.input(), calls, unnest.ordinality()), requests);
         columnsByPath.putAll(result.columnsByPath);
         return new Result(result.node, columnsByPath);
+    }
+
+    /** The subquery then refers to fields of the outer query, and decorrelation joins on those and not on whole columns. */
+    private Result pushThroughSubquery(DependentJoin join, List<Expression> requests) {
+        Set<Expression> paths = collectPaths(join, requests);
+        Result right = pushPaths(join.right(), paths);
+        PlanTraversal.visitNodes(right.node, node -> paths.addAll(collectPaths(node, List.of())));
+        Result left = pushPaths(join.left(), paths);
+        PlanNode subquery = PlanTraversal.rewriteBottomUp(
+                right.node,
+                node -> ExpressionRewrites.rewriteExpressions(
+                        node, value -> FieldPaths.replacePaths(value, left.columnsByPath)));
+        Map<Expression, Column> columnsByPath = new HashMap<>(left.columnsByPath);
+        columnsByPath.putAll(right.columnsByPath);
+        Expression condition = FieldPaths.replacePaths(join.condition(), columnsByPath);
+        columnsByPath.keySet().retainAll(requests);
+        return new Result(new DependentJoin(join.kind(), left.node, subquery, condition, join.mark()), columnsByPath);
     }
 
     private Result pushThroughUnion(UnionAll union, List<Expression> requests) {

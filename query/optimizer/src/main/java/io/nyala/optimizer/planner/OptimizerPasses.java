@@ -5,6 +5,7 @@ import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.DeduplicateBuildSides;
 import io.nyala.optimizer.join.ReduceAsofInputs;
 import io.nyala.optimizer.join.ReduceProbeSides;
+import io.nyala.optimizer.nested.InlineUnnestSubqueries;
 import io.nyala.optimizer.nested.PushFields;
 import io.nyala.optimizer.numeric.SplitNumericScales;
 import io.nyala.optimizer.partition.FoldExtremes;
@@ -67,6 +68,7 @@ final class OptimizerPasses {
             runIfEnabled(OptionalRule.INFER_PREDICATES, state -> new InferPredicates(state.getEvaluationContext()));
     private static final Pass SEPARATE_REPEATED_PLANS =
             runAlways(state -> new SeparateRepeatedPlans(state.sharedPlans(), state.getAllocator()));
+    private static final Pass PUSH_FIELDS = runAlways(state -> new PushFields(state.getAllocator()));
     private static final Pass MERGE_PROJECTIONS = runAlways(_ -> new MergeProjections());
 
     /** Turns the analyzer's graph into trees. The other passes need trees. */
@@ -97,6 +99,10 @@ final class OptimizerPasses {
                     runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldExtremes(state.pruner()))),
             createPhase(
                     Trigger.SUBQUERY,
+                    runIfEnabled(
+                            OptionalRule.SIMPLIFY_SUBQUERIES,
+                            state -> new InlineUnnestSubqueries(state.getAllocator())),
+                    PUSH_FIELDS,
                     runAlways(state -> new DecorrelateSubqueries(state.context(), state.sharedPlans())),
                     SIMPLIFY_EXPRESSIONS,
                     PUSH_PREDICATES),
@@ -118,7 +124,7 @@ final class OptimizerPasses {
                             OptionalRule.REMOVE_REDUNDANT_OPERATORS,
                             state -> new RemoveRedundantOperators(state.pruner())),
                     runIfEnabled(OptionalRule.REMOVE_REDUNDANT_KEYS, _ -> new RemoveRedundantKeys()),
-                    runAlways(state -> new PushFields(state.getAllocator()))));
+                    PUSH_FIELDS));
 
     /** The rules that choose by estimates. */
     static final List<Phase> OPTIMIZATION = List.of(
