@@ -1,7 +1,9 @@
 package io.nyala.testing.fault.history;
 
+import io.nyala.catalog.CatalogServer;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.common.FileTrees;
+import io.nyala.rpc.ClusterIdentity;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -88,9 +90,7 @@ final class Disks {
     /** Gives a stopped node the disk that the node of the same name has in the foreign cluster. */
     synchronized void insertForeignDisk(String name) throws IOException, InterruptedException {
         ownDisksByNode.put(name, cluster.copyDisk(name));
-        ClusterDirectory foreignCluster =
-                new ClusterDirectory(cluster.getDirectory().getRoot().resolve(FOREIGN_CLUSTER));
-        installCopy(name, foreignCluster.getDataDirectory(cluster.getNode(name)));
+        installCopy(name, getForeignDisk(name));
     }
 
     /** Undoes insertForeignDisk on a stopped node. */
@@ -117,7 +117,19 @@ final class Disks {
         resizeVolume(cluster.getDataDirectory(name), VOLUME_BYTES);
     }
 
-    private void eraseDisk(String name) throws IOException, InterruptedException {
+    boolean hasForeignId(String catalogName) throws IOException {
+        Path idFile = Path.of(CatalogServer.DIRECTORY_NAME, ClusterIdentity.FILE_NAME);
+        Path ownFile = cluster.getDataDirectory(catalogName).resolve(idFile);
+        return Files.exists(ownFile)
+                && Files.mismatch(ownFile, getForeignDisk(catalogName).resolve(idFile)) < 0;
+    }
+
+    private Path getForeignDisk(String name) {
+        return new ClusterDirectory(cluster.getDirectory().getRoot().resolve(FOREIGN_CLUSTER))
+                .getDataDirectory(cluster.getNode(name));
+    }
+
+    void eraseDisk(String name) throws IOException, InterruptedException {
         runCommand("find", cluster.getDataDirectory(name).toString(), "-mindepth", "1", "-delete");
     }
 

@@ -73,6 +73,9 @@ final class FaultInjector {
         try {
             runConcurrently(tasks);
             reportExitedNodes(faults);
+            if (faults.stream().anyMatch(fault -> fault.kind() == FaultKind.FOREIGN_DISK)) {
+                eraseReplicasWithForeignId(faults);
+            }
             removedNames.forEach(name -> Await.waitUntil(
                     name + " exits after its removal",
                     () -> nodes.findProcess(name).isEmpty()));
@@ -84,7 +87,7 @@ final class FaultInjector {
                     () -> workerNames.stream().allMatch(this::hasAllReplicas));
             awaitCatchUp();
             return true;
-        } catch (ExecutionException | NyalaException | AssertionError e) {
+        } catch (ExecutionException | IOException | NyalaException | AssertionError e) {
             history.appendEvent(new Event.Incident("P6", "no recovery from " + faults + ": " + e.getMessage()));
             return false;
         } finally {
@@ -97,6 +100,25 @@ final class FaultInjector {
                         endMillis < 0 ? history.getElapsedMillis() : endMillis));
             }
             appliedFaults.clear();
+        }
+    }
+
+    /** Follows "Cluster identity" in docs/recovery.md for the empty catalog replicas that have joined a foreign one. */
+    private void eraseReplicasWithForeignId(List<PlannedFault> faults) throws IOException, InterruptedException {
+        List<String> names = new ArrayList<>();
+        for (PlannedFault fault : faults) {
+            String name = fault.nodes().getFirst();
+            if (fault.kind() == FaultKind.EMPTY_DISK && fault.role().equals("catalog") && disks.hasForeignId(name)) {
+                nodes.killNodes(name);
+                disks.eraseDisk(name);
+                names.add(name);
+            }
+        }
+        if (!names.isEmpty()) {
+            nodes.startNodes(names.toArray(String[]::new));
+            workerNames.stream()
+                    .filter(name -> nodes.readMetric(name, "nyala_halted") > 0)
+                    .forEach(nodes::killNodes);
         }
     }
 
