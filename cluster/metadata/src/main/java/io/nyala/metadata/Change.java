@@ -42,6 +42,12 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /** Drops a table or view, and with cascade the views that depend on it. */
     record DropRelation(int relationId, boolean cascade) implements Request {}
 
+    /** Restores one of TableHistory.listDroppedTables under its name, with its grants to the roles that still exist. */
+    record UndropTable(int tableId, int schemaId, int ownerId) implements Request {}
+
+    /** Gives the commit its time for TableHistory.findVersion. */
+    record RecordTime(long timeMicros) implements Request {}
+
     /** Renames a table or view, moves it to another schema, or both. */
     record RenameRelation(int relationId, int newSchemaId, String newName) implements Request {}
 

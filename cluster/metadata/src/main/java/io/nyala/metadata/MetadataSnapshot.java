@@ -114,4 +114,6 @@ public interface MetadataSnapshot {
     NavigableMap<Long, NodeIdentity> getOpenWrites();
 
     FileLocks getFileLocks();
+
+    TableHistory getHistory();
 }

@@ -4,6 +4,7 @@ import io.nyala.function.ConstantFolder;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
@@ -39,6 +40,9 @@ public final class Analyzer {
         AnalyzedQuery analyzed = runAnalysis(
                 LiteralBinder.createRecording(context.evaluationContext(), literalValues),
                 scope -> QueryAnalyzer.analyzeQuery(scope, query));
+        if (analyzed.tableIds().stream().anyMatch(ScanTableIds::isHistorical)) {
+            throw AsOfBinder.createUnsupportedError("in a view");
+        }
         return new AnalyzedView(
                 analyzed, ViewBindings.create(context.snapshot(), analyzed.dependencies(), literalValues));
     }

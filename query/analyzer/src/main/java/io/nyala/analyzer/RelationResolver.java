@@ -10,11 +10,13 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.Role;
+import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.ViewMetadata;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.TableReference;
 import io.nyala.parser.ast.TableReference.NamedRelation;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
@@ -58,7 +60,9 @@ final class RelationResolver {
     static FromItem resolveRelation(Scope scope, NamedRelation syntax) {
         QualifiedName name = syntax.name();
         CommonTableBinding commonTable = name.getQualifier() == null ? scope.findCommonTable(name.getName()) : null;
-        if (commonTable == null) {
+        if (syntax.asOf() != null) {
+            return new RelationResolver(scope, syntax).resolveVersion(syntax.asOf(), commonTable != null);
+        } else if (commonTable == null) {
             return new RelationResolver(scope, syntax).resolveStoredName(name);
         }
         QueryPlan plan = commonTable.planReference();
@@ -67,6 +71,27 @@ final class RelationResolver {
 
     static void checkReadable(Scope scope, NamedRelation syntax, Relation relation) {
         new RelationResolver(scope, syntax).checkReadable(relation);
+    }
+
+    /** The name and the privileges are those of the statement's snapshot. */
+    private FromItem resolveVersion(TableReference.AsOf asOf, boolean isCommonTable) {
+        Relation relation = isCommonTable
+                ? null
+                : resolveStoredName(syntax.name()).namespace().fields().stream()
+                        .findFirst()
+                        .map(Field::origin)
+                        .flatMap(origin -> snapshot.findRelation(origin.relationId()))
+                        .orElse(null);
+        if (!(relation instanceof TableMetadata) || relation.isTemporary()) {
+            throw AsOfBinder.createUnsupportedError("for \"" + syntax.name() + "\", which is not a permanent table");
+        }
+        long version = AsOfBinder.bindVersion(scope, asOf);
+        TableMetadata table = snapshot.getHistory().getTable(relation.getId(), version);
+        return nameColumns(
+                planTable(table, ScanTableIds.createId(snapshot, table.getId(), version)),
+                table,
+                snapshot.getSchemaName(table),
+                null);
     }
 
     private FromItem resolveStoredName(QualifiedName name) {
@@ -179,12 +204,16 @@ final class RelationResolver {
             scope.state().recordRelationUse(relation.getId());
         }
         PlanNode plan = switch (relation) {
-            case TableMetadata table -> planTable(table);
+            case TableMetadata table -> planTable(table, table.getId());
             case ViewMetadata nestedView ->
                 needsBarrier(nestedView)
                         ? new SecurityBarrier(planView(nestedView), nestedView.getName())
                         : planView(nestedView);
         };
+        return nameColumns(plan, relation, schemaName, bound);
+    }
+
+    private FromItem nameColumns(PlanNode plan, Relation relation, String schemaName, @Nullable BoundRelation bound) {
         List<Field> rowFields = new ArrayList<>();
         for (Column output : plan.getOutputColumns()) {
             var column = relation.getColumns().get(rowFields.size());
@@ -231,9 +260,9 @@ final class RelationResolver {
                 && context.revocationCheck().isReadable(readerId, relation.getId());
     }
 
-    private PlanNode planTable(TableMetadata table) {
-        scope.state().recordTableRead(table.getId());
-        return TableScans.createScan(table, context.columnAllocator());
+    private PlanNode planTable(TableMetadata table, long scanTableId) {
+        scope.state().recordTableRead(scanTableId);
+        return TableScans.createScan(table, scanTableId, context.columnAllocator());
     }
 
     private PlanNode planView(ViewMetadata nestedView) {

@@ -15,8 +15,8 @@ import java.util.List;
 public final class TableScans {
     private TableScans() {}
 
-    static TableScan createScan(TableMetadata table, ColumnAllocator allocator) {
-        return createScan(table, listColumns(table, allocator));
+    static TableScan createScan(TableMetadata table, long scanTableId, ColumnAllocator allocator) {
+        return createScan(table, scanTableId, listColumns(table, allocator));
     }
 
     /** The last two outputs are each row's file id and its index in the file. */
@@ -25,7 +25,7 @@ public final class TableScans {
         columns.add(new ScanColumn(allocator.allocateColumn("file_id", DataType.BIGINT), SystemColumns.FILE_ID, -1));
         columns.add(
                 new ScanColumn(allocator.allocateColumn("row_index", DataType.BIGINT), SystemColumns.ROW_INDEX, -1));
-        return createScan(table, columns);
+        return createScan(table, table.getId(), columns);
     }
 
     private static List<ScanColumn> listColumns(TableMetadata table, ColumnAllocator allocator) {
@@ -39,8 +39,8 @@ public final class TableScans {
                 .toList();
     }
 
-    private static TableScan createScan(TableMetadata table, List<ScanColumn> columns) {
+    private static TableScan createScan(TableMetadata table, long scanTableId, List<ScanColumn> columns) {
         List<Column> outputs = columns.stream().map(ScanColumn::column).toList();
-        return new TableScan(0, table.getId(), table.getName(), columns, Literal.TRUE, outputs, false);
+        return new TableScan(0, scanTableId, table.getName(), columns, Literal.TRUE, outputs, false);
     }
 }

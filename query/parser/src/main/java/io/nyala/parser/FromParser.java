@@ -1,6 +1,7 @@
 package io.nyala.parser;
 
 import io.nyala.common.SqlState;
+import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.TableReference;
@@ -104,8 +105,19 @@ final class FromParser {
             throw tokens.createSyntaxError();
         }
         tokens.acceptToken("only");
-        NamedRelation relation = new NamedRelation(tokens.readQualifiedName(), parseAlias(tokens));
+        QualifiedName name = tokens.readQualifiedName();
+        TableReference.AsOf asOf = parseAsOf(tokens);
+        NamedRelation relation = new NamedRelation(name, parseAlias(tokens), asOf == null ? parseAsOf(tokens) : asOf);
         return tokens.acceptToken("tablesample") ? parseSample(tokens, relation) : relation;
+    }
+
+    private static TableReference.@Nullable AsOf parseAsOf(TokenStream tokens) {
+        boolean isTime = tokens.acceptSequence("for", "system_time");
+        if (!isTime && !tokens.acceptSequence("for", "system_version")) {
+            return null;
+        }
+        tokens.expectTokens("as", "of");
+        return new TableReference.AsOf(isTime, ExpressionParser.parseExpression(tokens));
     }
 
     private static SampledRelation parseSample(TokenStream tokens, NamedRelation relation) {

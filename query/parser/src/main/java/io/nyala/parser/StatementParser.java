@@ -37,6 +37,10 @@ final class StatementParser {
             case "copy" -> CopyParser.parseCopy(tokens);
             case "create" -> DefinitionParser.parseCreate(tokens);
             case "drop" -> DefinitionParser.parseDrop(tokens);
+            case "undrop" -> {
+                tokens.expectTokens("undrop", "table");
+                yield new Statement.UndropTable(tokens.readQualifiedName());
+            }
             case "truncate" -> DefinitionParser.parseTruncate(tokens);
             case "alter" -> AlterParser.parseAlter(tokens);
             case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);

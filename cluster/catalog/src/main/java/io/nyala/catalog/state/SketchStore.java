@@ -21,6 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -43,15 +45,18 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
             case Change.OverwritePartitions overwrite ->
                 recordFiles(overwrite.tableId(), overwrite.files(), overwrite.statistics(), editor);
             case Change.FingerprintedRequest.Overwrite request -> recordChange(request.overwrite(), editor);
-            case Change.DropRelation drop -> new SketchStore(sketchesByTableId.minus(drop.relationId()));
-            case Change.DropSchema _ -> retainTables(editor.getState());
+            case Operation.PurgeRetired _ -> retainTables(editor.getState());
             default -> this;
         };
     }
 
+    /** Keeps the sketches of the tables that exist or can be restored. */
     SketchStore retainTables(MetadataState state) {
+        Set<Integer> droppedIds = state.getHistory().listDroppedTables().stream()
+                .map(table -> table.header().id())
+                .collect(Collectors.toSet());
         return new SketchStore(sketchesByTableId.minusAll(sketchesByTableId.keySet().stream()
-                .filter(tableId -> state.findTable(tableId).isEmpty())
+                .filter(tableId -> state.findTable(tableId).isEmpty() && !droppedIds.contains(tableId))
                 .toList()));
     }
 

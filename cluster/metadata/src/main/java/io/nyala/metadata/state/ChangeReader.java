@@ -90,6 +90,8 @@ public final class ChangeReader {
             case DELETE_FILES -> new Change.DeleteFiles(in.readInt(), in.readList(in::readLong));
             case LOCK_FILES -> new Change.LockFiles(in.readLong(), in.readInt(), in.readList(in::readLong));
             case AWAIT_LOCK -> new Change.AwaitLock(in.readLong(), in.readLong());
+            case UNDROP_TABLE -> new Change.UndropTable(in.readInt(), in.readInt(), in.readInt());
+            case RECORD_TIME -> new Change.RecordTime(in.readLong());
             case RECORD_MERGE -> in.readMerge();
             case REPLACE_FILES -> new Change.ReplaceFiles(in.readInt(), in.readList(in::readLong), readFiles());
             case RECORD_LABEL -> new Change.RecordLabel(in.readInt(), in.readString());

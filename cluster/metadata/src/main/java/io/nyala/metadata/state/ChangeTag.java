@@ -60,5 +60,7 @@ enum ChangeTag {
     SET_FILE_ATTRIBUTES,
     DELETE_FILES,
     LOCK_FILES,
-    AWAIT_LOCK
+    AWAIT_LOCK,
+    UNDROP_TABLE,
+    RECORD_TIME
 }

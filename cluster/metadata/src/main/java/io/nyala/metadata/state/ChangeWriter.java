@@ -127,6 +127,8 @@ public final class ChangeWriter {
                         c.baseVersion(),
                         c.baseHorizon(),
                         c.baseRowCount());
+            case Change.UndropTable c -> List.of(ChangeTag.UNDROP_TABLE, c.tableId(), c.schemaId(), c.ownerId());
+            case Change.RecordTime c -> List.of(ChangeTag.RECORD_TIME, c.timeMicros());
             case Change.DeleteFiles c -> List.of(ChangeTag.DELETE_FILES, c.tableId(), c.fileIds());
             case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
             case Change.AwaitLock c -> List.of(ChangeTag.AWAIT_LOCK, c.writeId(), c.holderWriteId());

@@ -137,6 +137,9 @@ final class ColumnEditor {
     }
 
     private void setColumns(List<Column> columns) {
+        state.undoLog = state.undoLog.addEntry(
+                state.version,
+                new UndoLog.Entry(UndoLog.Kind.COLUMNS_CHANGED, table.getId(), List.of(table.definitionBlob)));
         state.putRelation(table.withDefinition(definition.withColumns(columns)));
     }
 

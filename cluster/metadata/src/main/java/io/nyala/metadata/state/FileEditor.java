@@ -12,6 +12,7 @@ import io.nyala.metadata.PartitionSelection;
 import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.codec.BlobId;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.PackedManifest;
@@ -19,7 +20,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Applies the operations on manifests and replica sets. */
 record FileEditor(MetadataState state) {
@@ -110,6 +113,10 @@ record FileEditor(MetadataState state) {
         TableState table = state.requireTable(tableId);
         ManifestList.Removal removal = table.manifestList.removeFiles(selector);
         state.retire(removal.removedManifests(), List.of());
+        if (!removal.removedManifests().isEmpty()) {
+            state.undoLog = state.undoLog.addEntry(
+                    state.version, new UndoLog.Entry(UndoLog.Kind.FILES_REMOVED, tableId, removal.removedManifests()));
+        }
         state.putRelation(table.withFiles(table.mappingBlobs, removal.remaining()));
     }
 
@@ -125,7 +132,30 @@ record FileEditor(MetadataState state) {
                 MetadataState.concatenate(state.merges.getOrDefault(state.version, List.of()), List.of(merge)));
     }
 
+    /** Cancels the deletion of manifests, which retiredVersion has retired. */
+    void restoreManifests(long retiredVersion, List<Blob> manifests) {
+        MetadataState.Retirement retirement = state.retirements.get(retiredVersion);
+        if (retirement != null) {
+            Set<BlobId> restoredIds = Blob.indexBlobs(manifests).keySet();
+            state.retirements = state.retirements.plus(
+                    retiredVersion,
+                    new MetadataState.Retirement(
+                            retirement.manifests().stream()
+                                    .filter(blob -> !restoredIds.contains(blob.getId()))
+                                    .toList(),
+                            retirement.replicas()));
+        }
+        // A repair that is under way must now confirm these files too.
+        manifests.stream()
+                .map(PackedManifest::new)
+                .flatMapToInt(
+                        manifest -> IntStream.range(0, manifest.getFileCount()).map(manifest::getReplicaSetId))
+                .distinct()
+                .forEach(this::touchReplicaSet);
+    }
+
     List<FileDeletion> purgeRetired(long maxVersion) {
+        state.undoLog = state.undoLog.expireBefore(maxVersion);
         state.merges =
                 state.merges.minusAll(state.merges.headMap(maxVersion, true).keySet());
         List<FileDeletion> deletions = new ArrayList<>();

@@ -8,10 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The most recent 64-bit keys with a value for each, usually the version that recorded it, in chunks of 16-byte entries, oldest first. */
 record KeyLog(List<Blob> chunks, int chunkKeyCount, int maxChunkCount) {
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+    record Entry(long key, long version) {}
 
     KeyLog appendKey(long key, long value) {
         List<Blob> newChunks = new ArrayList<>(chunks);
@@ -59,6 +63,31 @@ record KeyLog(List<Blob> chunks, int chunkKeyCount, int maxChunkCount) {
 
     /** Whether every key that was recorded after version is still present. */
     boolean coversVersion(long version) {
-        return chunks.size() < maxChunkCount || chunks.getFirst().getContent().getLong(Long.BYTES) <= version;
+        return chunks.size() < maxChunkCount || getFirstVersion() <= version;
+    }
+
+    long getFirstVersion() {
+        return getFirstVersion(chunks.getFirst());
+    }
+
+    /** Keeps the last key that was recorded at or before version, and all later ones. */
+    KeyLog dropChunksBefore(long version) {
+        int droppedCount = (int) chunks.stream()
+                .skip(1)
+                .takeWhile(chunk -> getFirstVersion(chunk) <= version)
+                .count();
+        return withChunks(chunks.subList(droppedCount, chunks.size()));
+    }
+
+    Stream<Entry> streamNewestFirst() {
+        return chunks.reversed().stream()
+                .map(Blob::getContent)
+                .flatMap(entries -> IntStream.iterate(
+                                entries.limit() - ENTRY_BYTES, offset -> offset >= 0, offset -> offset - ENTRY_BYTES)
+                        .mapToObj(offset -> new Entry(entries.getLong(offset), entries.getLong(offset + Long.BYTES))));
+    }
+
+    private static long getFirstVersion(Blob chunk) {
+        return chunk.getContent().getLong(Long.BYTES);
     }
 }

@@ -149,6 +149,9 @@ public final class MetadataEditor {
             case Change.CreateView create -> relations.createView(create);
             case Change.DropRelation drop -> relations.dropRelation(drop);
             case Change.RenameRelation rename -> relations.renameRelation(rename);
+            case Change.UndropTable undrop -> relations.undropTable(undrop);
+            case Change.RecordTime time ->
+                state.undoLog = state.undoLog.addCommitTime(state.version, time.timeMicros());
             case Change.SetOwner setOwner -> relations.setOwner(setOwner);
             case Change.CreateRole create -> roles.createRole(create.role());
             case Change.AlterRole alter -> roles.alterRole(alter.role(), alter.baseRole());
@@ -209,6 +212,8 @@ public final class MetadataEditor {
 
     private void startEpoch(Operation.StartEpoch start) {
         if (state.lineage.epochs().isEmpty()) {
+            // Nodes have replayed different parts of an earlier release's log.
+            state.undoLog = UndoLog.startAt(state.version);
             new ExtensionEditor(state).markUnrecordedImports();
         }
         long firstOpenWriteId = state.openWrites.isEmpty() ? state.nextWriteId : state.openWrites.firstKey();
@@ -246,6 +251,7 @@ public final class MetadataEditor {
         checkWriteIsOpen(writeId);
         state.fileLocks = state.fileLocks.releaseLocks(writeId);
         state.openWrites = state.openWrites.minus(writeId);
+        state.undoLog = state.undoLog.addClosedWrite(state.version, writeId);
         deletions.add(new FileDeletion.ClosedWrite(writeId, addedFileIds));
     }
 

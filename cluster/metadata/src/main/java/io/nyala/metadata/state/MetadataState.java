@@ -18,6 +18,7 @@ import io.nyala.metadata.Relation;
 import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
+import io.nyala.metadata.TableHistory;
 import io.nyala.metadata.ViewMetadata;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.WriteHorizon;
@@ -76,6 +77,7 @@ public final class MetadataState implements MetadataSnapshot {
     TreePMap<Integer, ImportedFiles> importedFiles = TreePMap.empty();
     TreePMap<Long, List<Operation.RecordMerge>> merges = TreePMap.empty();
     FileLocks fileLocks = FileLocks.EMPTY;
+    UndoLog undoLog = UndoLog.startAt(0);
     KeyLog commitIds = new KeyLog(List.of(), 128, 256);
     KeyLog labels = new KeyLog(List.of(), 1024, 1024);
 
@@ -117,6 +119,7 @@ public final class MetadataState implements MetadataSnapshot {
         retirements = base.retirements;
         importedFiles = base.importedFiles;
         merges = base.merges;
+        undoLog = base.undoLog;
         fileLocks = base.fileLocks;
         commitIds = base.commitIds;
         labels = base.labels;
@@ -181,6 +184,11 @@ public final class MetadataState implements MetadataSnapshot {
     }
 
     @Override
+    public TableHistory getHistory() {
+        return new UndoReader(this);
+    }
+
+    @Override
     public FileLocks getFileLocks() {
         return fileLocks;
     }
@@ -229,6 +237,7 @@ public final class MetadataState implements MetadataSnapshot {
         retirements.values().forEach(retirement -> retirement.manifests().forEach(action));
         commitIds.chunks().forEach(action);
         labels.chunks().forEach(action);
+        undoLog.forEachBlob(action);
         importedFiles.values().forEach(files -> files.chunks().forEach(action));
     }
 

@@ -5,8 +5,10 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.Extensions;
+import io.nyala.metadata.Grant;
 import io.nyala.metadata.Relation;
 import io.nyala.metadata.RelationHeader;
+import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.ViewDefinition;
 import io.nyala.metadata.ViewMetadata;
@@ -68,6 +70,29 @@ record RelationEditor(MetadataState state) {
                 definition.encode(),
                 List.of(),
                 ManifestList.EMPTY));
+        recordCreation(change.tableId());
+    }
+
+    void undropTable(Change.UndropTable change) {
+        UndoReader.Drop drop = new UndoReader(state).findDrops().get(change.tableId());
+        if (drop == null) {
+            throw new NyalaException(
+                    SqlState.UNDEFINED_TABLE,
+                    "the dropped table with OID " + change.tableId() + " has expired, or was restored concurrently");
+        }
+        RetiredTable retired = RetiredTable.decode(drop.entry());
+        TableState table = retired.table();
+        checkNewRelation(table.getId(), change.schemaId(), table.getName(), change.ownerId());
+        state.putRelation(copyRelation(table, change.schemaId(), table.getName(), change.ownerId()));
+        List<Grant> grants = retired.grants().stream()
+                .filter(grant -> grant.granteeId() == Role.PUBLIC_ID || state.roles.containsKey(grant.granteeId()))
+                .toList();
+        if (!grants.isEmpty()) {
+            state.grants = state.grants.plus(table.getId(), grants);
+        }
+        state.importedFiles = state.importedFiles.plus(table.getId(), retired.importedFiles());
+        new FileEditor(state).restoreManifests(drop.version(), table.manifestList.blobs());
+        recordCreation(table.getId());
     }
 
     void createView(Change.CreateView change) {
@@ -173,7 +198,22 @@ record RelationEditor(MetadataState state) {
         dependents.forEach(this::dropWithDependents);
     }
 
+    private void recordCreation(int tableId) {
+        state.undoLog =
+                state.undoLog.addEntry(state.version, new UndoLog.Entry(UndoLog.Kind.CREATED, tableId, List.of()));
+    }
+
     private void dropWithDependents(Relation relation) {
+        if (relation instanceof TableState table && !table.isTemporary()) {
+            state.undoLog = state.undoLog.addEntry(
+                    state.version,
+                    new RetiredTable(
+                                    table,
+                                    state.getSchemaName(table),
+                                    state.getGrants(table.getId()),
+                                    state.getImportedFiles(table.getId()))
+                            .encode());
+        }
         state.removeRelation(relation);
         state.grants = state.grants.minus(relation.getId());
         if (relation instanceof TableState table) {

@@ -33,6 +33,7 @@ public final class RestoredState {
         base.witnesses = WitnessSet.NONE;
         base.workerLifecycles = TreePMap.empty();
         base.retirements = TreePMap.empty();
+        base.undoLog = UndoLog.startAt(backup.getVersion());
         base.replicaSetIdsByWorkers = base.replicaSetIdsByWorkers.minusAll(base.replicaSetIdsByWorkers.keySet());
         int setCount = backup.getReplicaSets().size();
         long fileCount = backup.getTables()

@@ -27,6 +27,7 @@ final class RootSections {
     private static final int IMPORTED_FILES = 6;
     private static final int FILE_LOCKS = 10;
     private static final int LOCK_WAITS = 11;
+    private static final int UNDO_LOG = 12;
 
     private RootSections() {}
 
@@ -42,6 +43,8 @@ final class RootSections {
                 state.lineage.encode(),
                 MERGES,
                 encodeField(state.merges),
+                UNDO_LOG,
+                state.undoLog.encode(),
                 FILE_LOCKS,
                 ChangeWriter.encodeChanges(state.fileLocks.locks()),
                 LOCK_WAITS,
@@ -70,6 +73,7 @@ final class RootSections {
             case LOCK_WAITS ->
                 state.fileLocks =
                         new FileLocks(state.fileLocks.locks(), decodeChanges(section, Change.AwaitLock.class));
+            case UNDO_LOG -> state.undoLog = UndoLog.decode(in, blobs);
             default -> {}
         }
     }

@@ -75,6 +75,7 @@ public final class StateCodec {
         Supplier<Blob> nextBlob = () -> Blob.requireBlob(blobs, blobIds.next());
         MetadataState state = new MetadataState();
         state.version = in.readLong();
+        state.undoLog = UndoLog.startAt(state.version);
         state.chainHash = in.readLong();
         state.epoch = in.readLong();
         state.nextObjectId = in.readInt();
@@ -125,7 +126,7 @@ public final class StateCodec {
         }
     }
 
-    private static void writeRelation(BinaryWriter out, Relation relation) {
+    static void writeRelation(BinaryWriter out, Relation relation) {
         out.writeFields(relation.getId(), relation.getSchemaId(), relation.getName(), relation.getOwnerId());
         if (relation instanceof TableState table) {
             ManifestList manifests = table.manifestList;
@@ -141,7 +142,7 @@ public final class StateCodec {
         }
     }
 
-    private static Relation readRelation(BinaryReader in, Supplier<Blob> nextBlob) {
+    static Relation readRelation(BinaryReader in, Supplier<Blob> nextBlob) {
         RelationHeader header = new RelationHeader(in.readInt(), in.readInt(), in.readString(), in.readInt());
         boolean isTable = in.readBoolean();
         return isTable

@@ -79,7 +79,10 @@ final class FileDeleter {
                                     .filter(write.isCommitted().negate())));
                 }
             }
-            case FileDeletion.RemovedFiles removed -> executor.execute(() -> deleteListedFiles(removed.manifests()));
+            case FileDeletion.RemovedFiles removed -> {
+                MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+                executor.execute(() -> deleteWhenDurable(snapshot, streamLocalFileIds(removed.manifests())));
+            }
             case FileDeletion.ReleasedReplicas released -> {
                 if (released.workerName().equals(peers.getLocalName())) {
                     dueNanosByReleasedSetId.put(released.replicaSetId(), clock.getNanos());
@@ -161,7 +164,7 @@ final class FileDeleter {
         }
     }
 
-    /** Until snapshot is durable, a recovery may undo an abort in it, and the write may then be committed. */
+    /** Until snapshot is durable, a recovery may undo a deletion record in it, and a commit or UNDROP may then use the file. */
     private void deleteWhenDurable(MetadataSnapshot snapshot, LongStream fileIds) {
         long[] pendingIds = fileIds.toArray();
         if (pendingIds.length > 0) {
@@ -172,12 +175,11 @@ final class FileDeleter {
     }
 
     /** Ignores the replica sets, so that copies from an unfinished repair go too. */
-    private void deleteListedFiles(List<Manifest> manifests) {
-        for (Manifest manifest : manifests) {
-            for (int index = 0; index < manifest.getFileCount(); index++) {
-                deleteFile(manifest.getFileId(index));
-            }
-        }
+    private LongStream streamLocalFileIds(List<Manifest> manifests) {
+        return manifests.stream()
+                .flatMapToLong(
+                        manifest -> IntStream.range(0, manifest.getFileCount()).mapToLong(manifest::getFileId))
+                .filter(directory::containsFile);
     }
 
     /** Returns false if it has to be called again. */

@@ -43,6 +43,13 @@ final class FileLists {
         return files;
     }
 
+    /** Returns files that only earlier versions and dropped tables have. */
+    static List<DataFile> findRetiredFiles(MetadataSnapshot snapshot, IntSet setIds, LongPredicate fileIdFilter) {
+        return snapshot.getRetiredManifests().stream()
+                .flatMap(manifest -> findFiles(manifest, setIds, fileIdFilter).stream())
+                .toList();
+    }
+
     static List<DataFile> findFiles(Manifest manifest, IntSet setIds, LongPredicate fileIdFilter) {
         List<DataFile> files = new ArrayList<>();
         for (int index = 0; index < manifest.getFileCount(); index++) {

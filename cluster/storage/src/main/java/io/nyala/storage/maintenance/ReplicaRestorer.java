@@ -52,11 +52,7 @@ final class ReplicaRestorer {
                 FileLists.findFiles(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), fileIds::contains);
         fileIds.removeAll(files.stream().map(DataFile::fileId).collect(Collectors.toSet()));
         fileIds.forEach(suspects::removeFile);
-        List<String> errors = files.stream().collect(Collectors.groupingBy(DataFile::replicaSetId)).values().stream()
-                .flatMap(setFiles -> setFiles.stream().gather(Gatherers.windowFixed(BATCH_FILE_COUNT)))
-                .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> restoreFiles(batch, snapshot)))
-                .flatMap(List::stream)
-                .toList();
+        List<String> errors = restoreInBatches(files, snapshot);
         if (!errors.isEmpty()) {
             LOG.error(
                     "Could not restore {} of {} replicas; will retry. First error: {}",
@@ -69,6 +65,31 @@ final class ReplicaRestorer {
                     files.size(),
                     ReplicaDirectory.getFileName(files.getFirst().fileId()));
         }
+    }
+
+    /** Fetches the missing files of earlier versions and dropped tables. A failure waits for the next call, and is no damage. */
+    void restoreRetiredReplicas(ReplicaDirectory directory) {
+        MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
+        List<String> errors = restoreInBatches(
+                FileLists.findRetiredFiles(
+                        snapshot,
+                        FileLists.findSetIds(snapshot, peers.getLocalName()),
+                        fileId -> !directory.containsFile(fileId)),
+                snapshot);
+        if (!errors.isEmpty()) {
+            LOG.warn(
+                    "Could not restore {} replicas of earlier versions. First error: {}",
+                    errors.size(),
+                    errors.getFirst());
+        }
+    }
+
+    private List<String> restoreInBatches(List<DataFile> files, MetadataSnapshot snapshot) {
+        return files.stream().collect(Collectors.groupingBy(DataFile::replicaSetId)).values().stream()
+                .flatMap(setFiles -> setFiles.stream().gather(Gatherers.windowFixed(BATCH_FILE_COUNT)))
+                .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> restoreFiles(batch, snapshot)))
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Returns an error message for each of files, all of one replica set, that could not be restored. */

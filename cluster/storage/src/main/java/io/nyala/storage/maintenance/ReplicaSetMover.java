@@ -124,6 +124,12 @@ final class ReplicaSetMover {
                 throw new NyalaException(SqlState.CONNECTION_FAILURE, "none of the remaining workers is running");
             }
             targetNames.forEach(targetName -> copyFiles(newFiles, targetName, set, CopyMode.REPAIR));
+            List<FileIdentity> retiredFiles =
+                    FileLists.findRetiredFiles(snapshot, IntSet.of(set.id()), copiedFileIds::add).stream()
+                            .map(FileIdentity::of)
+                            .toList();
+            // Dropping the partition of a file without a readable replica must unblock the move.
+            targetNames.forEach(targetName -> copyReadableFiles(retiredFiles, targetName, set, CopyMode.REPAIR));
             targetNames.forEach(targetName -> copyFiles(files, targetName, set, CopyMode.CONFIRMATION));
             try {
                 Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), move.workerNames());
@@ -145,9 +151,17 @@ final class ReplicaSetMover {
 
     /** A file without a readable replica fails the move, but only after the other files have been copied. */
     private void copyFiles(List<FileIdentity> files, String targetName, ReplicaSet set, CopyMode mode) {
-        List<NyalaException> sourceErrors;
+        List<NyalaException> sourceErrors = copyReadableFiles(files, targetName, set, mode);
+        if (!sourceErrors.isEmpty()) {
+            throw sourceErrors.getFirst();
+        }
+    }
+
+    /** Returns the errors of the sources. */
+    private List<NyalaException> copyReadableFiles(
+            List<FileIdentity> files, String targetName, ReplicaSet set, CopyMode mode) {
         try {
-            sourceErrors = files.stream()
+            return files.stream()
                     .gather(Gatherers.windowFixed(mode == CopyMode.REPAIR ? BATCH_FILE_COUNT : CONFIRMATION_FILE_COUNT))
                     .gather(Gatherers.mapConcurrent(
                             CONCURRENT_BATCH_COUNT, batch -> copyBatch(batch, targetName, set, mode)))
@@ -156,9 +170,6 @@ final class ReplicaSetMover {
         } catch (NyalaException e) {
             workerFailureNanos.put(targetName, clock.getNanos());
             throw e;
-        }
-        if (!sourceErrors.isEmpty()) {
-            throw sourceErrors.getFirst();
         }
     }
 

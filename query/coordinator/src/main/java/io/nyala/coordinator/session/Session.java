@@ -370,7 +370,7 @@ public final class Session implements ClientSession {
         return statementMicros;
     }
 
-    private static long getNowMicros() {
+    static long getNowMicros() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 

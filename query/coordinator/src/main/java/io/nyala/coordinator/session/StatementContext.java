@@ -18,6 +18,8 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ScanTableIds;
+import io.nyala.metadata.TableHistory;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
@@ -26,6 +28,7 @@ import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -242,8 +245,20 @@ public final class StatementContext {
                             query::cancelQuery,
                             () -> session.getServices().runner().runQuery(request, query));
         } catch (NyalaException e) {
+            if (e.getSqlState() == SqlState.DATA_CORRUPTED) {
+                checkVersionsAreRetained(plan);
+            }
             throw redactError(e, plan);
         }
+    }
+
+    /** A file of an expired version is missing, not damaged. */
+    private void checkVersionsAreRetained(Plan plan) {
+        TableHistory history = session.getServices().metadata().getSnapshot().getHistory();
+        plan.query().plan().fragments().stream()
+                .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
+                .forEach(scan -> history.checkRetained(
+                        ScanTableIds.getVersion(plan.scope().getSnapshot(), scan.tableId())));
     }
 
     private static boolean isDataException(NyalaException error) {

@@ -172,6 +172,8 @@ public final class TemporarySchema {
                     Change.DropSchema _,
                     Change.VerifyTables _,
                     Change.AwaitLock _,
+                    Change.UndropTable _,
+                    Change.RecordTime _,
                     Change.UpdateReplicaSet _,
                     Change.SetWorkerLifecycle _,
                     Change.CreateRole _,

@@ -290,6 +290,7 @@ public final class Transaction {
             writeIds.clear();
             addLabels();
             releaseColumnIds();
+            changes.add(new Change.RecordTime(Session.getNowMicros()));
             result = Optional.of(catalogCalls.commitChanges(
                     BulkCommits.limitBounds(prependVerifications(!isBlock && statementCount == 1)),
                     committedWriteIds,

@@ -28,6 +28,7 @@ public final class Commands {
             case Statement.CreateSchema create -> new CreateSchemaCommand(create);
             case Statement.CreateIndex create -> new CreateIndexCommand(create);
             case Statement.Drop drop -> new DropCommand(drop);
+            case Statement.UndropTable undrop -> new UndropCommand(undrop.name());
             case Statement.Truncate truncate -> new TruncateCommand(truncate);
             case Statement.Alter alter
             when alter.kind() == Statement.ObjectKind.SCHEMA -> new AlterSchemaCommand(alter);

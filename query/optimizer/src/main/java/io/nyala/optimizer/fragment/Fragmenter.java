@@ -44,6 +44,7 @@ import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
+import io.nyala.plan.SystemColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -361,6 +362,9 @@ public final class Fragmenter {
     /** Gives each partition few files: a small write runs on one node, and a large one is shuffled by partition key. */
     private Distribution distributeWriteInput(TableWrite write) {
         Distribution input = distributePlan(write.input());
+        if (isOnScannedFiles(write, input)) {
+            return input;
+        }
         Estimate estimate = estimator.estimateNode(write.input());
         List<Column> keys = Plans.mapList(
                 Plans.filterList(write.columns(), column -> column.partitionKeyIndex() >= 0), ScanColumn::column);
@@ -373,6 +377,18 @@ public final class Fragmenter {
             return builder.shuffleRows(input, estimate, keys);
         }
         return hasLargeFiles ? input : groupRows(input, estimate, keys);
+    }
+
+    /** Whether write makes one file per scanned file, and the rows of input are still on the node that scanned them. */
+    private static boolean isOnScannedFiles(TableWrite write, Distribution input) {
+        ScanColumn key = write.columns().getLast();
+        return SystemColumns.isSystemColumn(key)
+                && input.branches().stream()
+                        .allMatch(branch -> PlanTraversal.containsNode(
+                                branch.node(),
+                                node -> node instanceof TableScan scan
+                                        && !scan.isReplicated()
+                                        && scan.outputs().contains(key.column())));
     }
 
     /** Inputs with compatible placements share a fragment. */

@@ -13,6 +13,7 @@ import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.Manifest;
+import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.ColumnBounds;
 import io.nyala.optimizer.OptionalRule;
@@ -51,6 +52,7 @@ public final class PartitionPruner {
     private record OrderedFile(DataFile file, @Nullable Object bound) {}
 
     private final PlanningContext context;
+    private final Map<Long, TableMetadata> tablesById = new HashMap<>();
     private final Map<CacheKey, PrunedScan> partitionsByKeyConjuncts = new HashMap<>();
     private final Map<CacheKey, PrunedScan> filesByConjuncts = new HashMap<>();
     private final Map<RangesKey, ScanRanges> rangesByColumn = new HashMap<>();
@@ -119,7 +121,7 @@ public final class PartitionPruner {
     }
 
     private TableMetadata getTable(TableScan scan) {
-        return context.snapshot().findTable(Math.toIntExact(scan.tableId())).orElseThrow();
+        return tablesById.computeIfAbsent(scan.tableId(), id -> ScanTableIds.getTable(context.snapshot(), id));
     }
 
     private PrunedScan prunePartitions(TableScan scan) {

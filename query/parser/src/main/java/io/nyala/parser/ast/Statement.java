@@ -148,6 +148,8 @@ public sealed interface Statement {
 
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade) implements Statement {}
 
+    record UndropTable(QualifiedName name) implements Statement {}
+
     record Truncate(List<QualifiedName> tables) implements Statement {}
 
     /** ALTER TABLE, ALTER VIEW or ALTER SCHEMA. A schema accepts Rename and SetOwner only. */

@@ -9,7 +9,17 @@ public sealed interface TableReference {
     record Alias(String name, List<String> columnNames, int position) {}
 
     /** A table, view or common table expression. */
-    record NamedRelation(QualifiedName name, @Nullable Alias alias) implements TableReference {}
+    record NamedRelation(
+            QualifiedName name,
+            @Nullable Alias alias,
+            @Nullable AsOf asOf) implements TableReference {
+        public NamedRelation(QualifiedName name, @Nullable Alias alias) {
+            this(name, alias, null);
+        }
+    }
+
+    /** FOR SYSTEM_TIME AS OF, or FOR SYSTEM_VERSION AS OF. */
+    record AsOf(boolean isTime, SqlExpression value) {}
 
     /** TABLESAMPLE. Both of its methods choose each row independently. */
     record SampledRelation(NamedRelation relation, SqlExpression percentage) implements TableReference {}

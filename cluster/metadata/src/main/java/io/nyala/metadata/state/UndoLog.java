@@ -1,0 +1,117 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.codec.BlobId;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.pcollections.TreePMap;
+
+/**
+ * What each version after oldestVersion did to tables. An append costs one packed entry: its files are those of the writes
+ * that it closed.
+ *
+ * @param commitTimes the version of each session's commit by its time in microseconds, which never decreases
+ * @param closedWrites the version that closed each write, by write id
+ */
+record UndoLog(
+        long oldestVersion, KeyLog commitTimes, KeyLog closedWrites, TreePMap<Long, List<Entry>> entriesByVersion) {
+    private static final KeyLog EMPTY_KEYS = new KeyLog(List.of(), 256, 4096);
+
+    /** Stored formats use the ordinal, so only append. */
+    enum Kind {
+        /** Also for UNDROP. */
+        CREATED,
+        /** Holds a RetiredTable. */
+        DROPPED,
+        /** The blobs are manifests. */
+        FILES_REMOVED,
+        /** The blob is the previous TableDefinition. */
+        COLUMNS_CHANGED
+    }
+
+    record Entry(Kind kind, int tableId, List<Blob> blobs, ByteString details) {
+        Entry(Kind kind, int tableId, List<Blob> blobs) {
+            this(kind, tableId, blobs, ByteString.EMPTY);
+        }
+    }
+
+    static UndoLog startAt(long version) {
+        return new UndoLog(version, EMPTY_KEYS, EMPTY_KEYS, TreePMap.empty());
+    }
+
+    static UndoLog decode(BinaryReader in, Map<BlobId, Blob> blobs) {
+        Supplier<List<Blob>> blobReader = () -> in.readList(() -> Blob.requireBlob(blobs, in.readBlobId()));
+        return new UndoLog(
+                in.readLong(),
+                EMPTY_KEYS.withChunks(blobReader.get()),
+                EMPTY_KEYS.withChunks(blobReader.get()),
+                TreePMap.from(in.readMap(
+                        in::readLong,
+                        () -> in.readList(() ->
+                                new Entry(in.readEnum(Kind.class), in.readInt(), blobReader.get(), in.readBytes())))));
+    }
+
+    ByteString encode() {
+        BinaryWriter out = new BinaryWriter()
+                .writeFields(
+                        oldestVersion,
+                        listIds(commitTimes.chunks()),
+                        listIds(closedWrites.chunks()),
+                        entriesByVersion.size());
+        entriesByVersion.forEach((version, entries) -> {
+            out.writeFields(version, entries.size());
+            entries.forEach(entry -> out.writeFields(entry.kind, entry.tableId, listIds(entry.blobs), entry.details));
+        });
+        return out.toBytes();
+    }
+
+    void forEachBlob(Consumer<Blob> action) {
+        commitTimes.chunks().forEach(action);
+        closedWrites.chunks().forEach(action);
+        entriesByVersion.values().forEach(entries -> entries.forEach(entry -> entry.blobs.forEach(action)));
+    }
+
+    UndoLog addEntry(long version, Entry entry) {
+        return new UndoLog(
+                oldestVersion,
+                commitTimes,
+                closedWrites,
+                entriesByVersion.plus(
+                        version,
+                        MetadataState.concatenate(entriesByVersion.getOrDefault(version, List.of()), List.of(entry))));
+    }
+
+    UndoLog addCommitTime(long version, long timeMicros) {
+        KeyLog times = commitTimes.appendKey(
+                Math.max(timeMicros, commitTimes.findLastKey().orElse(timeMicros)), version);
+        return new UndoLog(oldestVersion, times, closedWrites, entriesByVersion).expireOverflow(times);
+    }
+
+    UndoLog addClosedWrite(long version, long writeId) {
+        KeyLog writes = closedWrites.appendKey(writeId, version);
+        return new UndoLog(oldestVersion, commitTimes, writes, entriesByVersion).expireOverflow(writes);
+    }
+
+    UndoLog expireBefore(long version) {
+        return version <= oldestVersion
+                ? this
+                : new UndoLog(
+                        version,
+                        commitTimes.dropChunksBefore(version),
+                        closedWrites.dropChunksBefore(version),
+                        entriesByVersion.tailMap(version, false));
+    }
+
+    private UndoLog expireOverflow(KeyLog keys) {
+        return keys.coversVersion(oldestVersion) ? this : expireBefore(keys.getFirstVersion());
+    }
+
+    private static List<BlobId> listIds(List<Blob> blobs) {
+        return blobs.stream().map(Blob::getId).toList();
+    }
+}

@@ -1,0 +1,122 @@
+package io.nyala.metadata.state;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.TableHistory;
+import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.WriteHorizon;
+import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.manifest.FileSelector;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Reconstructs earlier versions of tables from the UndoLog of state. */
+record UndoReader(MetadataState state) implements TableHistory {
+    record Drop(long version, UndoLog.Entry entry) {}
+
+    @Override
+    public void checkRetained(long version) {
+        if (version < state.undoLog.oldestVersion()) {
+            throw createExpiredError("metadata version " + version + " has expired");
+        }
+    }
+
+    @Override
+    public long findVersion(long timeMicros) {
+        KeyLog times = state.undoLog.commitTimes();
+        long version = times.streamNewestFirst()
+                .takeWhile(commit -> commit.key() > timeMicros)
+                .mapToLong(commit -> commit.version() - 1)
+                .min()
+                .orElse(state.version);
+        if (times.chunks().isEmpty() || version < Math.max(times.getFirstVersion(), state.undoLog.oldestVersion())) {
+            throw createExpiredError("that time is before the retained history");
+        }
+        return version;
+    }
+
+    @Override
+    public TableMetadata getTable(int tableId, long version) {
+        if (version < 0 || version > state.version) {
+            throw new NyalaException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "metadata version %d does not exist; the current one is %d".formatted(version, state.version));
+        }
+        checkRetained(version);
+        TableState table = state.requireTable(tableId);
+        boolean hasExisted = true;
+        Blob definition = table.definitionBlob;
+        List<Blob> removedManifests = new ArrayList<>();
+        for (UndoLog.Entry entry : state.undoLog.entriesByVersion().tailMap(version, false).values().stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.tableId() == tableId)
+                .toList()
+                .reversed()) {
+            switch (entry.kind()) {
+                case CREATED -> hasExisted = false;
+                case DROPPED -> hasExisted = true;
+                case FILES_REMOVED -> removedManifests.addAll(entry.blobs());
+                case COLUMNS_CHANGED -> definition = entry.blobs().getFirst();
+            }
+        }
+        if (!hasExisted) {
+            throw new NyalaException(
+                            SqlState.UNDEFINED_TABLE,
+                            "table \"%s\" did not exist at metadata version %d".formatted(table.getName(), version))
+                    .withHint("To read a dropped table of the same name, rename this one and run UNDROP TABLE.");
+        }
+        return new TableState(
+                table.getHeader(),
+                definition,
+                table.mappingBlobs,
+                table.manifestList
+                        .appendManifests(removedManifests)
+                        .removeFiles(selectFilesAfter(version))
+                        .remaining());
+    }
+
+    @Override
+    public List<DroppedTable> listDroppedTables() {
+        return findDrops().reversed().values().stream()
+                .map(drop -> RetiredTable.decode(drop.entry))
+                .map(retired -> new DroppedTable(retired.table().getHeader(), retired.schemaName()))
+                .toList();
+    }
+
+    /** Returns the last drop of each table that is still dropped, by table id and oldest first. */
+    SequencedMap<Integer, Drop> findDrops() {
+        SequencedMap<Integer, Drop> drops = new LinkedHashMap<>();
+        state.undoLog
+                .entriesByVersion()
+                .forEach((version, entries) -> entries.stream()
+                        .filter(entry ->
+                                entry.kind() == UndoLog.Kind.DROPPED && !state.relations.containsKey(entry.tableId()))
+                        .forEach(entry -> drops.putLast(entry.tableId(), new Drop(version, entry))));
+        return drops;
+    }
+
+    /** Also selects the files of an open transaction. */
+    private FileSelector selectFilesAfter(long version) {
+        Set<Long> laterWriteIds = new HashSet<>(state.openWrites.keySet());
+        state.undoLog
+                .closedWrites()
+                .streamNewestFirst()
+                .takeWhile(write -> write.version() > version)
+                .forEach(write -> laterWriteIds.add(write.key()));
+        WriteHorizon horizon = new WriteHorizon(state.nextWriteId, laterWriteIds);
+        return manifest -> IntStream.range(0, manifest.getFileCount())
+                .filter(index -> !horizon.includesFile(manifest.getFileId(index)))
+                .toArray();
+    }
+
+    private NyalaException createExpiredError(String cause) {
+        return new NyalaException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: " + cause)
+                .withHint("The oldest retained version is %d. The catalog's deletion-grace-period sets the retention."
+                        .formatted(state.undoLog.oldestVersion()));
+    }
+}
