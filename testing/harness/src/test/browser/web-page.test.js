@@ -3,17 +3,20 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 
-const { CHROMIUM, WORKER_URL, CATALOG_URL, ADMIN_PASSWORD, SCREENSHOT_DIRECTORY } = process.env;
+const { CHROMIUM, WORKER_URL, CATALOG_URL, ADMIN_PASSWORD, SCREENSHOT_DIRECTORY, CATALOG_PID } = process.env;
 const browser = await chromium.launch({ executablePath: CHROMIUM });
 after(() => browser.close());
 
 /** Fails the test on a script error, and on any request to another origin. */
 async function openPage(context, url, user, password) {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
+  const page = await browser.newPage({ viewport: { width: 1280, height: 900 }, ignoreHTTPSErrors: true });
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
-  page.on("request", (request) => request.url().startsWith(url) || problems.push(request.url()));
-  context.after(() => assert.deepEqual(problems, []));
+  page.on("request", (request) => request.url().startsWith(new URL(url).origin) || problems.push(request.url()));
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(problems, []);
+  });
   await page.goto(url);
   await page.getByLabel("User").fill(user);
   await page.getByLabel("Password").fill(password);
@@ -80,14 +83,91 @@ test("an administrator sees tables, replicas and plans, with names as text", asy
   await awaitText(page, "Fragments per node", "query");
   assert.ok((await page.locator("svg rect").count()) >= 2);
   assert.match(await page.locator("pre").last().textContent(), /Scan/);
+  assert.match(await page.locator("tr", { hasText: "Scan" }).textContent(), /300,000/);
+  assert.equal(await page.locator(".slowest").count(), 1);
+  await page.goBack();
+  await page.getByRole("link", { name: "GROUP BY part" }).waitFor();
+  assert.equal(await page.getByLabel("Filter").inputValue(), "group by part");
+  assert.equal(await page.locator("tbody tr").count(), 1);
+});
+
+test("a table shows its columns, replication and partitions", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#tables`, "admin", ADMIN_PASSWORD);
+  await page.getByRole("link", { name: "public.<b>cargo</b>" }).click();
+  await awaitText(page, "part=11", "table");
+  await awaitText(page, "Every file has three live replicas");
+  assert.equal(await page.getByRole("cell", { name: "bigint" }).count(), 2);
+});
+
+test("a refresh keeps the focus, the selection and the scroll position", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#queries`, "admin", ADMIN_PASSWORD);
+  await page.setViewportSize({ width: 1280, height: 300 });
+  const link = page.getByRole("link", { name: "GROUP BY part" });
+  await link.focus();
+  await link.selectText();
+  const readState = () => page.evaluate(() => [document.activeElement.text, getSelection().toString(), scrollY]);
+  await page.evaluate(() => scrollTo(0, 60));
+  const expectedState = await readState();
+  assert.match(expectedState[1], /GROUP BY part/);
+  const oldText = await page.locator("#content").textContent();
+  await page.waitForFunction((text) => document.getElementById("content").textContent !== text, oldText);
+  assert.deepEqual(await readState(), expectedState);
+});
+
+test("no list is wider than a narrow window", async (context) => {
+  const page = await openPage(context, WORKER_URL, "admin", ADMIN_PASSWORD);
+  await page.setViewportSize({ width: 390, height: 800 });
+  for (const name of ["Cluster", "Queries", "Tables", "Replication"]) {
+    await page.getByRole("link", { name, exact: true }).click();
+    await page.locator("a[aria-current]", { hasText: name }).waitFor();
+    await page.locator("tbody").first().waitFor();
+    await awaitText(page, name, `narrow-${name}`);
+    const overflows = await page
+      .locator("html, .card, .scroll")
+      .evaluateAll((elements) => elements.map((element) => element.scrollWidth - element.clientWidth));
+    assert.equal(Math.max(...overflows), 0, name);
+  }
+});
+
+test("an expired or malformed link leads on", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#query/worker-2:old`, "admin", ADMIN_PASSWORD);
+  await page.getByRole("link", { name: "Go to the queries" }).click();
+  await awaitText(page, "Running and recent statements");
+  for (const hash of ["#query/%E0%A4", "#other", "#table/missing/public", "#table"]) {
+    await page.goto(WORKER_URL + hash);
+    await page.getByRole("link", { name: "Go to the" }).click();
+    await page.locator("tbody").first().waitFor();
+  }
+});
+
+test("the page of a frozen node says that it is stale", async (context) => {
+  const page = await openPage(context, CATALOG_URL, "admin", ADMIN_PASSWORD);
+  await awaitText(page, "3 of 3");
+  process.kill(Number(CATALOG_PID), "SIGSTOP");
+  try {
+    await awaitText(page, "Waiting for an answer", "frozen");
+    assert.equal(await page.locator("#content.stale").count(), 1);
+  } finally {
+    process.kill(Number(CATALOG_PID), "SIGCONT");
+  }
+  await page.locator("#content:not(.stale)").waitFor();
 });
 
 test("an administrator cancels a running statement", async (context) => {
   const page = await openPage(context, WORKER_URL, "admin", ADMIN_PASSWORD);
   await page.getByRole("link", { name: "Queries" }).click();
   await awaitText(page, "Cancel", "queries");
+  const rowCount = page.locator("tr", { hasText: "generate_series" }).getByText(/^\d+(,\d{3})+$/);
+  await page.getByRole("link", { name: "max(id % 7)" }).click();
+  await rowCount.first().waitFor();
+  await awaitText(page, "Operators, at the last sample", "query-running");
+  await page.goBack();
+  await awaitText(page, "Running and recent statements");
   await page.getByRole("button", { name: "Cancel" }).click();
   await awaitText(page, "canceled");
+  await page.getByRole("link", { name: "max(id % 7)" }).click();
+  await awaitText(page, "57014");
+  await rowCount.first().waitFor();
 });
 
 /** Serves the list of queries from the returned state, and records the ids that the page cancels. */

@@ -142,7 +142,7 @@ final class HostedAttempt implements StreamListener {
                 .setRejectedFileCount(statistics.sumCounter(AggregateCache.REJECTED_FILES_COUNTER))
                 .setScannedRowCount(statistics.scannedRowCount());
         // The coordinator sums the spilled bytes from the counters of the operators.
-        boolean includesOperators = isProfiled || statistics.getSpilledBytes() > 0;
+        boolean includesCounters = isProfiled || statistics.getSpilledBytes() > 0;
         int finishedScanCount = 0;
         for (FragmentStatistics fragment : statistics.fragments()) {
             result.setInstanceCount(result.getInstanceCount() + fragment.instanceCount());
@@ -151,7 +151,7 @@ final class HostedAttempt implements StreamListener {
                 finishedScanCount++;
                 result.setScanEndNanos(Math.max(result.getScanEndNanos(), setupNanos + fragment.endNanos()));
             }
-            result.addFragments(createProfile(fragment, includesOperators));
+            result.addFragments(createProfile(fragment, includesCounters));
         }
         return result.setAreScansFinished(finishedScanCount == scanningFragmentIds.cardinality())
                 .build();
@@ -308,21 +308,18 @@ final class HostedAttempt implements StreamListener {
                 .setBackupId(backupId);
     }
 
-    private FragmentProfile createProfile(FragmentStatistics fragment, boolean includesOperators) {
+    private FragmentProfile createProfile(FragmentStatistics fragment, boolean includesCounters) {
         FragmentProfile.Builder profile = FragmentProfile.newBuilder()
                 .setFragmentId(fragment.fragmentId())
                 .setInstanceCount(fragment.instanceCount())
                 .setStartNanos(setupNanos + fragment.startNanos())
                 .setEndNanos(setupNanos + fragment.endNanos());
-        if (!includesOperators) {
-            return profile.build();
-        }
         fragment.operators()
                 .forEach(operator -> profile.addOperatorsBuilder()
                         .setRowCount(operator.outputRowCount())
                         .setByteCount(operator.outputBytes())
                         .setCpuNanos(operator.cpuNanos())
-                        .putAllCounters(operator.counters()));
+                        .putAllCounters(includesCounters ? operator.counters() : Map.of()));
         return profile.build();
     }
 }
