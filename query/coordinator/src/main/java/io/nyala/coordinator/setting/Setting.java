@@ -141,7 +141,8 @@ public enum Setting {
     IN_HOT_STANDBY("in_hot_standby", "off", READ_ONLY, "Read-only."),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", READ_ONLY, "Read-only."),
     MAX_INDEX_KEYS("max_index_keys", "32", READ_ONLY, "Read-only."),
-    DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "parquet", READ_ONLY, "Read-only.");
+    DEFAULT_TABLE_ACCESS_METHOD(
+            "default_table_access_method", "parquet", ofFixedValue("parquet", "parquet"), "Accepts its default only.");
 
     private static final Map<String, Setting> SETTINGS_BY_NAME = Arrays.stream(values())
             .collect(Collectors.toUnmodifiableMap(

@@ -13,12 +13,16 @@ import io.nyala.metadata.TableStatistics;
 import io.nyala.metadata.ViewMetadata;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.VirtualTable;
+import io.nyala.vector.DataType;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +38,7 @@ public record CatalogRelation(
         int ownerId,
         List<Column> columns,
         @Nullable Relation stored) {
-    record Attribute(CatalogRelation relation, Column column) {}
+    record Attribute(CatalogRelation relation, Column column, boolean isDropped) {}
 
     public static CatalogRelation of(MetadataSnapshot snapshot, Relation relation) {
         return new CatalogRelation(
@@ -100,6 +104,25 @@ public record CatalogRelation(
     }
 
     Stream<Attribute> streamAttributes() {
-        return columns.stream().map(column -> new Attribute(this, column));
+        return columns.stream().map(column -> new Attribute(this, column, false));
+    }
+
+    /** Includes the dropped columns. */
+    int getAttributeCount() {
+        return stored instanceof TableMetadata table ? table.getNextColumnId() - 1 : columns.size();
+    }
+
+    /** pg_dump requires consecutive column numbers in pg_attribute. */
+    Stream<Attribute> streamDroppedAttributes() {
+        if (getAttributeCount() == columns.size()) {
+            return Stream.empty();
+        }
+        Set<Integer> columnIds = columns.stream().map(Column::id).collect(Collectors.toSet());
+        return IntStream.rangeClosed(1, getAttributeCount())
+                .filter(columnId -> !columnIds.contains(columnId))
+                .mapToObj(columnId -> new Attribute(
+                        this,
+                        new Column(columnId, "........pg.dropped." + columnId + "........", DataType.INTEGER, false),
+                        true));
     }
 }

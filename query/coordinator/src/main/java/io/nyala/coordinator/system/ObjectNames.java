@@ -13,6 +13,9 @@ import java.util.function.ToLongFunction;
 
 /** Conversions between OIDs and the names of relations, types, schemas and functions. */
 record ObjectNames(CatalogView catalog) {
+    /** No value has this type, but clients name it to exclude trigger functions. */
+    private static final int TRIGGER_TYPE_OID = 2279;
+
     Optional<CatalogRelation> findRelation(String text) {
         return catalog.findAnyRelation(parseName(text));
     }
@@ -46,7 +49,9 @@ record ObjectNames(CatalogView catalog) {
     }
 
     static long getTypeOid(String text) {
-        return Analyzer.resolveType(SqlParser.parseTypeName(text)).getOid();
+        return text.matches("(pg_catalog\\.)?trigger")
+                ? TRIGGER_TYPE_OID
+                : Analyzer.resolveType(SqlParser.parseTypeName(text)).getOid();
     }
 
     static Optional<Long> findTypeOid(String text) {

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.Schema;
 import io.nyala.metadata.ViewDefinition;
 import io.nyala.metadata.ViewMetadata;
 import java.util.List;
@@ -9,6 +10,10 @@ import java.util.stream.Stream;
 final class PgDependencyTables {
     private static final String NORMAL = "n";
     private static final String INTERNAL = "i";
+    private static final String EXTENSION_MEMBER = "e";
+
+    /** The schema system is listed as a built-in extension, so that pg_dump omits it. */
+    private static final int EXTENSION_OID = 13_100;
 
     private record Dependency(
             String catalogName,
@@ -22,6 +27,14 @@ final class PgDependencyTables {
 
     static List<SystemTable<?>> defineTables() {
         return List.of(
+                SystemTable.ofSmall("pg_extension", _ -> Stream.of(SystemSchema.SYSTEM.toSchema()))
+                        .addConstants("oid oid", EXTENSION_OID)
+                        .addConstants("extname name", "nyala")
+                        .addColumns("extowner oid", Schema::ownerId)
+                        .addColumns("extnamespace oid", Schema::id)
+                        .addConstants("extrelocatable bool", false)
+                        .addConstants("extversion text", "1")
+                        .addNulls("extconfig oid[], extcondition text[]"),
                 SystemTable.ofRelations(
                                 "pg_rewrite",
                                 0.1,
@@ -36,9 +49,12 @@ final class PgDependencyTables {
                 SystemTable.ofRelations(
                                 "pg_depend",
                                 2,
-                                (catalog, restrictions) -> catalog.streamRelations(restrictions, "objid", "")
-                                        .filter(relation -> relation.stored() != null)
-                                        .flatMap(PgDependencyTables::streamDependencies))
+                                (catalog, restrictions) -> Stream.concat(
+                                        Stream.of(createMembership(
+                                                "pg_namespace",
+                                                SystemSchema.SYSTEM.toSchema().id())),
+                                        catalog.streamRelations(restrictions, "objid", "")
+                                                .flatMap(PgDependencyTables::streamDependencies)))
                         .addColumns("classid oid", dependency -> SystemTables.getCatalogOid(dependency.catalogName()))
                         .addColumns("objid oid", Dependency::objectId)
                         .addConstants("objsubid int4", 0)
@@ -51,6 +67,11 @@ final class PgDependencyTables {
     }
 
     private static Stream<Dependency> streamDependencies(CatalogRelation relation) {
+        if (relation.stored() == null) {
+            return relation.schema().equals(SystemSchema.SYSTEM.toSchema())
+                    ? Stream.of(createMembership("pg_class", relation.oid()))
+                    : Stream.empty();
+        }
         Stream.Builder<Dependency> rows = Stream.builder();
         rows.add(new Dependency(
                 "pg_class", relation.oid(), "pg_namespace", relation.schema().id(), 0, NORMAL));
@@ -64,5 +85,9 @@ final class PgDependencyTables {
             }
         }
         return rows.build();
+    }
+
+    private static Dependency createMembership(String catalogName, int objectId) {
+        return new Dependency(catalogName, objectId, "pg_extension", EXTENSION_OID, 0, EXTENSION_MEMBER);
     }
 }

@@ -79,9 +79,6 @@ final class PgEmptyTables {
                 ofEmpty(
                         "pg_matviews",
                         "schemaname matviewname matviewowner tablespace name, hasindexes ispopulated bool, definition text"),
-                ofEmpty(
-                        "pg_extension",
-                        "oid extowner extnamespace oid, extname name, extrelocatable bool, extversion text, extconfig oid[], extcondition text[]"),
                 ofEmpty("pg_available_extensions", "name name, default_version installed_version comment text"),
                 ofEmpty(
                         "pg_event_trigger",
@@ -107,6 +104,8 @@ final class PgEmptyTables {
                 ofEmpty(
                         "pg_seclabels",
                         "objoid classoid oid, objsubid int4, objtype text, objnamespace oid, objname provider label text"),
+                ofEmpty("pg_parameter_acl", "oid oid, parname text, paracl text[]"),
+                ofEmpty("pg_user_mappings", "umid srvid umuser oid, srvname usename name, umoptions text[]"),
                 ofEmpty("pg_shseclabel", "objoid classoid oid, provider label text"),
                 ofEmpty("pg_transform", "oid trftype trflang oid, trffromsql trftosql regproc"),
                 ofEmpty("pg_opfamily", "oid opfmethod opfnamespace opfowner oid, opfname name"),

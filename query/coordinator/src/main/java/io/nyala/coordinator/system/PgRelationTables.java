@@ -59,7 +59,7 @@ final class PgRelationTables {
                 .addColumns("relowner oid", CatalogRelation::ownerId)
                 .addColumns("relkind char", relation -> relation.isTable() ? "r" : "v")
                 .addColumns("relam oid", relation -> relation.isTable() ? ACCESS_METHOD_OID : 0)
-                .addColumns("relnatts int2", relation -> relation.columns().size())
+                .addColumns("relnatts int2", CatalogRelation::getAttributeCount)
                 .addColumns(
                         "reltuples float4",
                         relation ->
@@ -108,12 +108,16 @@ final class PgRelationTables {
                         "pg_attribute",
                         15,
                         (catalog, restrictions) -> catalog.streamRelations(restrictions, "attrelid", "")
-                                .flatMap(CatalogRelation::streamAttributes))
+                                .flatMap(relation ->
+                                        Stream.concat(relation.streamAttributes(), relation.streamDroppedAttributes())))
                 .addColumns("attrelid oid", attribute -> attribute.relation().oid())
                 .addColumns("attname name", attribute -> attribute.column().name())
                 .addColumns("attnum int2", attribute -> attribute.column().id())
                 .addColumns(
-                        "atttypid oid", attribute -> attribute.column().type().getOid())
+                        "atttypid oid",
+                        attribute -> attribute.isDropped()
+                                ? 0
+                                : attribute.column().type().getOid())
                 .addColumns(
                         "atttypmod int4",
                         attribute -> PgTypes.getModifier(attribute.column().type()))
@@ -129,7 +133,8 @@ final class PgRelationTables {
                                 CatalogTypes.getCollationOid(attribute.column().type()))
                 .addConstants("attstattarget attcacheoff int4", -1)
                 .addConstants("attinhcount int4", 0)
-                .addConstants("attbyval atthasdef atthasmissing attisdropped bool", false)
+                .addConstants("attbyval atthasdef atthasmissing bool", false)
+                .addColumns("attisdropped bool", Attribute::isDropped)
                 .addConstants("attislocal bool", true)
                 .addConstants("attidentity attgenerated attcompression char", "")
                 .addConstants("attstorage char", "p")

@@ -4,14 +4,13 @@ import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.coordinator.setting.RoleLimit;
 import io.nyala.coordinator.setting.RoleSettings;
 import io.nyala.coordinator.setting.Setting;
+import io.nyala.function.datetime.TimeZone;
 import io.nyala.metadata.Role;
 import io.nyala.vector.Interval;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -50,6 +49,7 @@ final class PgServerTables {
                 .addConstants("datistemplate bool", false)
                 .addConstants("datallowconn bool", true)
                 .addConstants("datconnlimit int4", -1)
+                .addConstants("datfrozenxid datminmxid oid", 0)
                 .addConstants("dattablespace oid", TABLESPACE_OID)
                 .addConstants("datcollate text", Setting.LC_COLLATE.getDefaultValue())
                 .addConstants("datctype text", Setting.LC_CTYPE.getDefaultValue())
@@ -165,10 +165,14 @@ final class PgServerTables {
         return SystemTable.ofSmall(
                         "pg_timezone_names",
                         _ -> ZoneId.getAvailableZoneIds().stream()
+                                .filter(name -> !name.startsWith("SystemV/"))
                                 .sorted()
                                 .map(name -> ZonedDateTime.now(ZoneId.of(name))))
                 .addColumns("name text", time -> time.getZone().getId())
-                .addColumns("abbrev text", time -> time.format(DateTimeFormatter.ofPattern("z", Locale.US)))
+                .addColumns(
+                        "abbrev text",
+                        time -> TimeZone.of(time.getZone())
+                                .getAbbreviation(TimeUnit.SECONDS.toMicros(time.toEpochSecond())))
                 .addColumns(
                         "utc_offset interval",
                         time -> new Interval(

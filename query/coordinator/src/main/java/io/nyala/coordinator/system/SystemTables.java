@@ -32,7 +32,9 @@ final class SystemTables {
             "pg_collation",
             3456,
             "pg_authid",
-            1260);
+            1260,
+            "pg_extension",
+            3079);
 
     private record Entry(SystemTable<?> table, CatalogRelation relation) {}
 

@@ -85,7 +85,9 @@ public enum FunctionFamily {
             pg_relation_is_publishable pg_indexes_size pg_is_in_recovery pg_advisory_unlock_all \
             pg_my_temp_schema pg_is_other_temp_schema \
             pg_client_encoding getdatabaseencoding pg_typeof pg_encoding_to_char pg_get_keywords \
-            pg_cancel_backend acldefault pg_options_to_table $name_byte""");
+            pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_conversion_is_visible \
+            pg_statistics_obj_is_visible pg_ts_config_is_visible pg_partition_ancestors pg_available_extensions \
+            pg_char_to_encoding pg_cancel_backend acldefault pg_options_to_table $name_byte""");
 
     private final String title;
     private final String names;

@@ -12,6 +12,7 @@ import io.nyala.function.text.InternalChars;
 import io.nyala.vector.DataType;
 import io.nyala.vector.TypeKind;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class SessionFunctionFamily {
                         "pg_encoding_to_char(int4) name",
                         "The name of an encoding. The only encoding is UTF8, number 6.")
                 .evaluateRows(row -> row.getLong(0) == 6 ? "UTF8" : "");
+        FUNCTIONS
+                .declare("pg_char_to_encoding(name) int4", "6 for UTF8, and otherwise -1.")
+                .evaluateRows(row -> row.getString(0).matches("(?i)utf-?8") ? 6L : -1L);
         FUNCTIONS
                 .declare("$name_byte(name, int4) char", "name[index], counted from 0.")
                 .evaluateRows(row -> {
@@ -161,9 +165,22 @@ final class SessionFunctionFamily {
                 null);
 
         declareConstant(
-                "pg_function_is_visible pg_collation_is_visible(oid) bool",
-                "True: all functions and collations are in pg_catalog.",
+                "pg_function_is_visible pg_collation_is_visible pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible "
+                        + "pg_conversion_is_visible pg_statistics_obj_is_visible pg_ts_config_is_visible(oid) bool",
+                "True: all such objects are in pg_catalog.",
                 true);
+        FUNCTIONS
+                .declare("pg_partition_ancestors(regclass) regclass", "No rows: a partition is not a table.")
+                .bindSetFunction(BoxedSetFunction.createFactory(
+                        "relid", _ -> DataType.of(TypeKind.REGCLASS), _ -> Collections.emptyIterator()));
+        FUNCTIONS
+                .declare("pg_available_extensions() record", "No rows: no extension can be installed.")
+                .bindSetFunction(types -> new BoxedSetFunction(
+                        types,
+                        List.of("name", "default_version", "comment"),
+                        List.of(DataType.of(TypeKind.NAME), DataType.TEXT, DataType.TEXT),
+                        true,
+                        _ -> Collections.emptyIterator()));
         declareConstant("pg_relation_is_publishable(regclass) bool", "False: there is no logical replication.", false);
         declareConstant("pg_indexes_size(regclass) int8", "0: tables have no indexes.", 0L);
         declareConstant("pg_advisory_unlock_all() text", "An empty text: there are no advisory locks.", "");

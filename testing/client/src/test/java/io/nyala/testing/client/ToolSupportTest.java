@@ -3,6 +3,7 @@ package io.nyala.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.Await;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -43,6 +45,19 @@ class ToolSupportTest extends ClientTestBase {
                 .contains("it''s free text", "'freight'", "ALTER DEFAULT PRIVILEGES", "GRANT SELECT,INSERT ON TABLE ");
         assertThat(query("SHOW CREATE TABLE t")).isEqualTo(expectedDefinition);
         assertThat(query("SELECT key, remark FROM a ORDER BY key")).containsExactly("1|a\tb", "2|null");
+    }
+
+    @Test
+    void archiveOfTheDatabaseOmitsSystemTables(@TempDir Path directory) throws Exception {
+        execute("CREATE TABLE t (n int)");
+        String archive = directory.resolve("archive").toString();
+
+        assertThat(runClient("", "pg_dump", "--format=custom", "--schema-only", "--file=" + archive))
+                .isEqualTo(new ProcessResult(0, ""));
+
+        assertThat(runClient("", "pg_restore", "--list", archive).output())
+                .contains("TABLE " + schemaName + " t ")
+                .doesNotContain(" system ", "EXTENSION");
     }
 
     @Test

@@ -157,9 +157,11 @@ final class QueryGenerator {
             items.add((isSet ? "generate_series(" + column + " % 3, 1)" : column) + " AS c" + items.size());
             sortKeys.add(column + chooseDirection(choices));
         }
+        // Without OFFSET, PostgreSQL takes c0 as unique although a set repeats it, and a join stops at the first match.
         return normalizeOutputs(
-                "SELECT * FROM (SELECT DISTINCT ON (a.c0) " + String.join(", ", items) + " FROM ("
-                        + generateQuery(types, outerColumns) + ") a ORDER BY " + String.join(", ", sortKeys) + ") b",
+                "SELECT * FROM (SELECT * FROM (SELECT DISTINCT ON (a.c0) " + String.join(", ", items) + " FROM ("
+                        + generateQuery(types, outerColumns) + ") a ORDER BY " + String.join(", ", sortKeys)
+                        + ") b OFFSET 0) b",
                 types);
     }
 
