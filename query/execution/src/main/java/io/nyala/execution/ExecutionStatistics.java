@@ -24,10 +24,13 @@ public record ExecutionStatistics(
     }
 
     public long sumCounter(String counterName) {
-        return fragments.stream()
-                .flatMap(fragment -> fragment.operators().stream())
-                .mapToLong(operator -> operator.counters().getOrDefault(counterName, 0L))
-                .sum();
+        long sum = 0;
+        for (FragmentStatistics fragment : fragments) {
+            for (OperatorStatistics operator : fragment.operators()) {
+                sum += operator.counters().getOrDefault(counterName, 0L);
+            }
+        }
+        return sum;
     }
 
     /**

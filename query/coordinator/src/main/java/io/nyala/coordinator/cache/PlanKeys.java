@@ -14,6 +14,7 @@ import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class PlanKeys {
     private final PlannedQuery query;
     private final List<Object> scope;
     private final Map<Integer, Optional<ByteString>> keysByFragmentId = new HashMap<>();
+    private final IdentityHashMap<PlanNode, ByteString> encodingsByRoot = new IdentityHashMap<>(4);
 
     /** @param scope the values that two statements must have in common to share entries */
     PlanKeys(PlannedQuery query, List<Object> scope) {
@@ -88,7 +90,9 @@ final class PlanKeys {
         if (!Cacheability.isRepeatable(root)) {
             return Optional.empty();
         }
-        CacheKeyBuilder key = new CacheKeyBuilder().addValue(scope).addValue(encodeOperators(root));
+        CacheKeyBuilder key = new CacheKeyBuilder()
+                .addValue(scope)
+                .addValue(encodingsByRoot.computeIfAbsent(root, PlanKeys::encodeOperators));
         for (int fragmentId : listInputFragmentIds(root)) {
             Optional<ByteString> inputKey = findFragmentKey(fragmentId);
             if (inputKey.isEmpty()) {

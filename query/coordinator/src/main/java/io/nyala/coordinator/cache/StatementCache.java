@@ -3,7 +3,6 @@ package io.nyala.coordinator.cache;
 import com.google.protobuf.ByteString;
 import io.nyala.coordinator.spool.ResultSpool;
 import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.cache.CacheKeyBuilder;
 import io.nyala.execution.cache.CachedRows;
 import io.nyala.execution.cache.QueryCache;
 import io.nyala.optimizer.PlannedQuery;
@@ -19,6 +18,7 @@ import java.util.Optional;
 public final class StatementCache {
     private static final long MAX_RESULT_BYTES = 1 << 20;
     private static final long MAX_RESULT_ROW_COUNT = 10_000;
+    private static final ByteString AFFINITY_SUFFIX = ByteString.copyFromUtf8("affinity");
 
     private final QueryCache cache;
     private final PlannedQuery query;
@@ -43,10 +43,7 @@ public final class StatementCache {
         Map<Integer, FileAffinity> affinities = new HashMap<>();
         aggregateKeys.forEach((scanId, aggregateKey) -> {
             FileAffinity affinity = affinitiesByKey.computeIfAbsent(
-                    new CacheKeyBuilder()
-                            .addValue("affinity")
-                            .addValue(aggregateKey)
-                            .buildKey(),
+                    aggregateKey.concat(AFFINITY_SUFFIX),
                     key -> Objects.requireNonNullElseGet(cache.findEntry(key, FileAffinity.class), FileAffinity::new));
             affinity.limitSize(query.scans().get(scanId).files().size());
             affinities.put(scanId, affinity);

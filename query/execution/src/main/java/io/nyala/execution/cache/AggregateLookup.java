@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  * and keep the states of every other file separately.
  */
 public final class AggregateLookup {
-    private static final long FIRST_GROUP_BASE_BYTES = 16 << 10;
-    private static final double FIRST_GROUP_BYTES_PER_ROW = 0.25;
-    private static final long FILE_BASE_BYTES = 16 << 10;
+    private static final long BASE_BYTES = 16 << 10;
+    private static final double GROUP_BYTES_PER_ROW = 0.25;
     /** Merging larger states would take a good part of the time of the scan. */
     private static final double FILE_BYTES_PER_ROW = 1;
 
@@ -29,7 +29,6 @@ public final class AggregateLookup {
     private final ByteString aggregateKey;
     private final PlanNode.TableScan scan;
     private final OperatorContext context;
-    private final History history;
     private final List<ByteString> cachedBatches = new ArrayList<>();
     private final List<FileGroup> missingGroups = new ArrayList<>();
     private int cachedFileCount;
@@ -42,17 +41,23 @@ public final class AggregateLookup {
      * What this worker knows of earlier executions of the aggregate.
      *
      * @param firstFileIds the sorted ids of the first execution's files
+     * @param firstKey the result of computeKey for those files
+     * @param firstStates null if they were too large
      * @param rowBalance the rows of the single files whose states were cached, minus those of the rejected ones
      */
     @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor modified.
-    private record History(long[] firstFileIds, AtomicLong rowBalance) implements QueryCache.Entry {
+    private record History(
+            long[] firstFileIds,
+            ByteString firstKey,
+            @Nullable CachedRows firstStates,
+            AtomicLong rowBalance) implements QueryCache.Entry {
         boolean isInFirstGroup(ScanSplit split) {
             return Arrays.binarySearch(firstFileIds, split.file().fileId()) >= 0;
         }
 
         @Override
         public long getRetainedBytes() {
-            return (long) Long.BYTES * firstFileIds.length;
+            return (long) Long.BYTES * firstFileIds.length + (firstStates == null ? 0 : firstStates.getRetainedBytes());
         }
     }
 
@@ -67,19 +72,11 @@ public final class AggregateLookup {
         this.aggregateKey = aggregateKey;
         this.scan = scan;
         this.context = context;
-        History knownHistory = cache.findEntry(aggregateKey, History.class);
-        if (knownHistory == null) {
-            history = new History(
-                    splits.stream()
-                            .mapToLong(split -> split.file().fileId())
-                            .sorted()
-                            .toArray(),
-                    new AtomicLong());
-            cache.putEntry(aggregateKey, history);
-            addMissingGroup(splits, computeKey(splits), splits.size() > 1);
+        History history = cache.findEntry(aggregateKey, History.class);
+        if (history == null) {
+            addMissingGroup(splits, states -> cache.putEntry(aggregateKey, createHistory(splits, states)));
         } else {
-            history = knownHistory;
-            lookUpFiles(lookUpFirstGroup(splits));
+            lookUpFiles(history, lookUpFirstGroup(history, splits));
         }
     }
 
@@ -92,28 +89,42 @@ public final class AggregateLookup {
         return missingGroups;
     }
 
-    /** Returns the splits that the first execution's states do not cover. */
-    private List<ScanSplit> lookUpFirstGroup(List<ScanSplit> splits) {
-        List<ScanSplit> members =
-                splits.stream().filter(history::isInFirstGroup).toList();
-        return members.size() == history.firstFileIds.length && addCachedStates(computeKey(members), members.size())
-                ? splits.stream()
-                        .filter(split -> !history.isInFirstGroup(split))
-                        .toList()
-                : splits;
+    private History createHistory(List<ScanSplit> splits, @Nullable CachedRows states) {
+        long[] fileIds = new long[splits.size()];
+        Arrays.setAll(fileIds, index -> splits.get(index).file().fileId());
+        Arrays.sort(fileIds);
+        return new History(fileIds, computeKey(splits), states, new AtomicLong());
     }
 
-    private void lookUpFiles(List<ScanSplit> splits) {
+    /** Returns the splits that the first execution's states do not cover. */
+    private List<ScanSplit> lookUpFirstGroup(History history, List<ScanSplit> splits) {
+        List<ScanSplit> members = new ArrayList<>();
+        List<ScanSplit> others = new ArrayList<>();
+        splits.forEach(split -> (history.isInFirstGroup(split) ? members : others).add(split));
+        if (history.firstStates == null || !computeKey(members).equals(history.firstKey)) {
+            return splits;
+        }
+        addCachedStates(history.firstStates, members.size());
+        return others;
+    }
+
+    private void lookUpFiles(History history, List<ScanSplit> splits) {
         List<ScanSplit> rejectedSplits = new ArrayList<>();
         for (ScanSplit split : splits) {
             ByteString key = computeKey(List.of(split));
-            if (addCachedStates(key, 1)) {
-                continue;
-            }
-            if (history.rowBalance.get() < 0) {
+            CachedRows cachedStates = cache.findEntry(key, CachedRows.class);
+            if (cachedStates != null) {
+                addCachedStates(cachedStates, 1);
+            } else if (history.rowBalance.get() < 0) {
                 rejectedSplits.add(split);
             } else {
-                addMissingGroup(List.of(split), key, false);
+                addMissingGroup(List.of(split), states -> {
+                    history.rowBalance.addAndGet(
+                            (states == null ? -1 : 1) * split.file().rowCount());
+                    if (states != null) {
+                        cache.putEntry(key, states);
+                    }
+                });
             }
         }
         if (!rejectedSplits.isEmpty()) {
@@ -123,42 +134,32 @@ public final class AggregateLookup {
         context.addToCounter(AggregateCache.CACHED_FILES_COUNTER, cachedFileCount);
     }
 
-    /** Returns false if key has no entry. */
-    private boolean addCachedStates(ByteString key, int fileCount) {
-        CachedRows states = cache.findEntry(key, CachedRows.class);
-        if (states != null) {
-            cachedBatches.addAll(states.batches());
-            cachedFileCount += fileCount;
-        }
-        return states != null;
+    private void addCachedStates(CachedRows states, int fileCount) {
+        cachedBatches.addAll(states.batches());
+        cachedFileCount += fileCount;
     }
 
-    private void addMissingGroup(List<ScanSplit> splits, ByteString key, boolean isFirstGroup) {
-        long rowCount =
-                splits.stream().mapToLong(split -> split.file().rowCount()).sum();
-        long maxBytes = isFirstGroup
-                ? FIRST_GROUP_BASE_BYTES + (long) (FIRST_GROUP_BYTES_PER_ROW * (double) rowCount)
-                : FILE_BASE_BYTES + (long) (FILE_BYTES_PER_ROW * (double) rowCount);
-        long balanceRowCount = isFirstGroup ? 0 : rowCount;
+    /** @param consumer receives the states once they are complete, or null if they are too large */
+    private void addMissingGroup(List<ScanSplit> splits, Consumer<@Nullable CachedRows> consumer) {
+        double maxBytes = BASE_BYTES;
+        for (ScanSplit split : splits) {
+            maxBytes += (splits.size() == 1 ? FILE_BYTES_PER_ROW : GROUP_BYTES_PER_ROW)
+                    * (double) split.file().rowCount();
+        }
         missingGroups.add(new FileGroup(
-                splits,
-                new StateRecorder(
-                        Math.min(maxBytes, cache.getMaxEntryBytes()),
-                        states -> {
-                            cache.putEntry(key, states);
-                            history.rowBalance.addAndGet(balanceRowCount);
-                        },
-                        () -> {
-                            context.addToCounter(AggregateCache.REJECTED_FILES_COUNTER, splits.size());
-                            history.rowBalance.addAndGet(-balanceRowCount);
-                        })));
+                splits, new StateRecorder(Math.min((long) maxBytes, cache.getMaxEntryBytes()), states -> {
+                    if (states == null) {
+                        context.addToCounter(AggregateCache.REJECTED_FILES_COUNTER, splits.size());
+                    }
+                    consumer.accept(states);
+                })));
     }
 
     private ByteString computeKey(List<ScanSplit> splits) {
+        List<ScanSplit> sortedSplits = new ArrayList<>(splits);
+        sortedSplits.sort(Comparator.comparingLong(split -> split.file().fileId()));
         CacheKeyBuilder key = new CacheKeyBuilder().addValue(aggregateKey);
-        splits.stream()
-                .sorted(Comparator.comparingLong(split -> split.file().fileId()))
-                .forEachOrdered(split -> key.addFile(scan, split.file(), split.mapping()));
+        sortedSplits.forEach(split -> key.addFile(scan, split.file(), split.mapping()));
         return key.buildKey();
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.execution.cache;
 
+import io.nyala.plan.PlanNode.TableScan;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes a key of the QueryCache: the SHA-256 digest of a sequence of self-delimiting values. */
 public final class CacheKeyBuilder {
+    /** Cloning it is much faster than a lookup among the security providers. */
+    private static final MessageDigest DIGEST_PROTOTYPE = createDigest();
+
     private final List<Object> values = new ArrayList<>();
     private PlanNode.@Nullable TableScan lastScan;
     private @Nullable ColumnMapping lastMapping;
@@ -42,9 +46,16 @@ public final class CacheKeyBuilder {
 
     public ByteString buildKey() {
         try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            ValueCodec.encodeValue(values).asReadOnlyByteBufferList().forEach(digest::update);
-            return ByteString.copyFrom(digest.digest());
+            return ByteString.copyFrom(((MessageDigest) DIGEST_PROTOTYPE.clone())
+                    .digest(ValueCodec.encodeValue(values).toByteArray()));
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

@@ -16,8 +16,10 @@ public record CachedRows(List<ByteString> batches) implements QueryCache.Entry {
 
     @Override
     public long getRetainedBytes() {
-        return batches.stream()
-                .mapToLong(batch -> (long) BATCH_OVERHEAD_BYTES + batch.size())
-                .sum();
+        long byteCount = 0;
+        for (ByteString batch : batches) {
+            byteCount += BATCH_OVERHEAD_BYTES + batch.size();
+        }
+        return byteCount;
     }
 }

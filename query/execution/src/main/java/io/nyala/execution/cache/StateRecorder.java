@@ -7,19 +7,19 @@ import io.nyala.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the states that the instances of one pipeline emit, for as long as they fit maxBytes. Thread-safe. */
 public final class StateRecorder {
     private final long maxBytes;
-    private final Consumer<CachedRows> consumer;
-    private final Runnable rejectionListener;
+    private final Consumer<@Nullable CachedRows> consumer;
     private final List<ByteString> batches = new ArrayList<>();
     private long byteCount;
 
-    StateRecorder(long maxBytes, Consumer<CachedRows> consumer, Runnable rejectionListener) {
+    /** @param consumer receives null if the states exceed maxBytes */
+    StateRecorder(long maxBytes, Consumer<@Nullable CachedRows> consumer) {
         this.maxBytes = maxBytes;
         this.consumer = consumer;
-        this.rejectionListener = rejectionListener;
     }
 
     /** Returns an operator that records its input and passes it on. */
@@ -35,11 +35,7 @@ public final class StateRecorder {
 
     /** Call it only if all rows of the pipeline's files have passed. */
     public synchronized void publishStates() {
-        if (byteCount > maxBytes) {
-            rejectionListener.run();
-        } else {
-            consumer.accept(new CachedRows(List.copyOf(batches)));
-        }
+        consumer.accept(byteCount > maxBytes ? null : new CachedRows(List.copyOf(batches)));
         batches.clear();
     }
 
