@@ -42,7 +42,8 @@ class SpillingClusterTest {
         cluster = LocalCluster.start(directory, 3, 1, 256 << 20, Map.of("query-threads", "2"));
         cluster.executeSql(0, """
                 CREATE TABLE facts PARTITIONED BY (part) AS
-                SELECT id, nullif(id %% 5, 0) AS category, lpad((id * 31 %% 1009)::text, 200, '0') AS note, id / 25000 AS part
+                SELECT id, nullif(id %% 5, 0) AS category, lpad((id * 31 %% 1009)::text, 200, '0') || lpad(id::text, 9, '0') AS note,
+                       id / 25000 AS part
                 FROM generate_series(0, %d) AS series (id)""".formatted(ROW_COUNT - 1));
         cluster.executeSql(0, "CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON facts TO analyst");
         cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '16MB'");
