@@ -4,13 +4,19 @@ import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
+import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** SpillableRows for each hash partition of some keys. Thread-safe. */
 public final class PartitionedRows implements AutoCloseable {
     public static final int MAX_PARTITION_COUNT = 64;
+
+    /** For an input that is known to exceed the memory. Up to about 15 times the memory, one level is then enough. */
+    public static final int SPILLING_PARTITION_COUNT = 256;
 
     /** Keys that this many levels of partitioning have not separated are equal, or have equal hashes. */
     public static final int MAX_LEVEL = 8;
@@ -25,6 +31,7 @@ public final class PartitionedRows implements AutoCloseable {
     private final int level;
     private final NodeContext context;
     private final List<SpillableRows> partitions;
+    private final Set<Integer> spilledIndexes = ConcurrentHashMap.newKeySet();
 
     /** @param level the number of earlier partitionings of these rows on this worker, each with another hash function */
     public PartitionedRows(List<DataType> types, int[] keyIndexes, int partitionCount, int level, NodeContext context) {
@@ -32,7 +39,9 @@ public final class PartitionedRows implements AutoCloseable {
         this.keyIndexes = keyIndexes;
         this.level = level;
         this.context = context;
-        partitions = Stream.generate(() -> new SpillableRows(types, context))
+        // The chunks that are being filled take the same memory in all, however many partitions there are.
+        long chunkBytes = SpillableRows.getChunkBytes(context) / Math.ceilDiv(partitionCount, MAX_PARTITION_COUNT);
+        partitions = Stream.generate(() -> new SpillableRows(types, chunkBytes, context))
                 .limit(keyIndexes.length == 0 ? 1 : partitionCount)
                 .toList();
     }
@@ -56,13 +65,8 @@ public final class PartitionedRows implements AutoCloseable {
 
     /** Returns a sink for one thread. Its last rows arrive in its finishInput. */
     public Sink createSink() {
-        RowPartitioner partitioner = new RowPartitioner(
-                types,
-                keyIndexes,
-                partitions.size(),
-                level,
-                context,
-                (index, batch) -> partitions.get(index).addBatch(batch));
+        RowPartitioner partitioner =
+                new RowPartitioner(types, keyIndexes, partitions.size(), level, context, this::addToPartition);
         return Sink.createSink(partitioner::addBatch, partitioner::flushPartitions, partitioner::close);
     }
 
@@ -74,5 +78,16 @@ public final class PartitionedRows implements AutoCloseable {
     @Override
     public void close() {
         partitions.forEach(SpillableRows::close);
+    }
+
+    /** Once two thirds of the partitions have spilled, keeping the rest costs more in full collections than it saves in writes. */
+    private void addToPartition(int partitionIndex, Batch batch) {
+        SpillableRows partition = partitions.get(partitionIndex);
+        partition.addBatch(batch);
+        if (partition.isSpilled()
+                && spilledIndexes.add(partitionIndex)
+                && 3 * spilledIndexes.size() > 2 * partitions.size()) {
+            partitions.stream().filter(rows -> !rows.isSpilled()).forEach(SpillableRows::startSpilling);
+        }
     }
 }

@@ -14,13 +14,15 @@ import io.nyala.execution.spill.SpillBlock;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
+import it.unimi.dsi.fastutil.objects.ObjectIterator;
+import it.unimi.dsi.fastutil.objects.ObjectIterators;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,12 @@ public final class SpillableRows implements AutoCloseable {
     private static final long MIN_CHUNK_BYTES = 64 << 10;
     private static final long MAX_CHUNK_BYTES = 1 << 20;
     private static final int CHUNKS_PER_MEMORY_LIMIT = 1024;
+
+    /** Each read costs a round trip to an I/O thread. */
+    private static final int CHUNKS_PER_READ = 8;
+
+    /** Rows in a longer queue would survive young collections, and fill the old generation. See journal/spilling.md. */
+    private static final int MAX_PENDING_WRITE_COUNT = 64;
 
     private final List<DataType> types;
     private final NodeContext context;
@@ -47,14 +55,14 @@ public final class SpillableRows implements AutoCloseable {
     /** The chunks before this index are on disk, being written, or released. */
     private int writtenChunkCount;
 
-    private final List<CompletableFuture<?>> pendingWrites = new ArrayList<>(0);
+    private final List<CompletableFuture<Void>> pendingWrites = new ArrayList<>(0);
     private volatile boolean isSpilled;
     private volatile long rowCount;
     private volatile long flatBytes;
     private volatile long maxBatchBytes;
     private int batchCount;
 
-    /** The unit of reads and writes. The monitor of its SpillableRows guards the fields. */
+    /** The unit of writes. The monitor of its SpillableRows guards the fields. */
     private static final class Chunk {
         /** Null once the chunk is on disk or released. Immutable once isSealed. */
         @Nullable
@@ -69,14 +77,18 @@ public final class SpillableRows implements AutoCloseable {
     }
 
     public SpillableRows(List<DataType> types, NodeContext context) {
+        this(types, getChunkBytes(context), context);
+    }
+
+    SpillableRows(List<DataType> types, long chunkBytes, NodeContext context) {
         this.types = types;
         this.context = context;
         space = context.spillSpace();
-        chunkBytes = getChunkBytes(context);
+        this.chunkBytes = chunkBytes;
         reservation = context.memory().createRevocableReservation(context.operatorName(), this::startSpilling);
     }
 
-    /** Returns about how many heap bytes of rows are read or written at a time. */
+    /** Returns about how many heap bytes of rows are written at a time. */
     public static long getChunkBytes(NodeContext context) {
         return Math.min(
                 context.spillSpace().getThresholdBytes(),
@@ -141,6 +153,9 @@ public final class SpillableRows implements AutoCloseable {
             isSpilled = isSpilled || flatBytes > space.getThresholdBytes();
             if (isSpilled && chunk.isSealed) {
                 writeSealedChunks();
+                if (space.getPendingWriteCount() > MAX_PENDING_WRITE_COUNT) {
+                    context.memory().throttleUntil(pendingWrites.getLast());
+                }
             }
         }
         reservation.addBytes(heapBytes);
@@ -198,12 +213,12 @@ public final class SpillableRows implements AutoCloseable {
 
     /** Returns the rows, which all instances of a pipeline read together. For use after the last addBatch. */
     public SourceFactory createSourceFactory() {
-        return shareChunks(false);
+        return shareChunks(false, getReadBytes());
     }
 
     /** Like createSourceFactory, and releases the memory or disk space of the rows as they are read. */
     public SourceFactory createDrainFactory() {
-        return shareChunks(true);
+        return shareChunks(true, getReadBytes());
     }
 
     public Source openReader() {
@@ -213,6 +228,11 @@ public final class SpillableRows implements AutoCloseable {
     /** Like openReader, and releases the rows as they are read, and the rest when it is closed. */
     public Source openDrain() {
         return Sources.runOnClose(createDrainFactory().createSource(), this::close);
+    }
+
+    /** Like openDrain, for one of many readers that are open at the same time. It holds at most two chunks. */
+    public Source openMergeDrain() {
+        return Sources.runOnClose(shareChunks(true, 1).createSource(), this::close);
     }
 
     /** Drops the rows. */
@@ -236,7 +256,11 @@ public final class SpillableRows implements AutoCloseable {
         synchronized (this) {
             chunk = chunks.get(chunkIndex);
         }
-        return Futures.awaitResult(startRead(chunk, false));
+        return Futures.awaitResult(startRead(List.of(chunk), false));
+    }
+
+    private long getReadBytes() {
+        return Math.min(MAX_CHUNK_BYTES, CHUNKS_PER_READ * getChunkBytes(context));
     }
 
     private synchronized List<Chunk> removeChunks() {
@@ -294,10 +318,10 @@ public final class SpillableRows implements AutoCloseable {
         reservation.addBytes(-heapBytes);
     }
 
-    private synchronized SourceFactory shareChunks(boolean releasesRows) {
-        List<Chunk> storedChunks = chunks;
+    /** @param readBytes a read takes whole chunks until it has this many heap bytes */
+    private synchronized SourceFactory shareChunks(boolean releasesRows, long readBytes) {
+        Iterator<Chunk> unreadChunks = chunks.iterator();
         int instanceCount = RangeSourceFactory.getInstanceCount(rowCount);
-        AtomicInteger nextIndex = new AtomicInteger();
         return new SourceFactory() {
             @Override
             public int getUsefulInstanceCount() {
@@ -307,28 +331,47 @@ public final class SpillableRows implements AutoCloseable {
             @Override
             public Source createSource() {
                 return new ReadAheadSource(() -> {
-                    int index = nextIndex.getAndIncrement();
-                    return index < storedChunks.size() ? startRead(storedChunks.get(index), releasesRows) : null;
+                    List<Chunk> nextChunks = takeChunks(unreadChunks, readBytes);
+                    return nextChunks.isEmpty() ? null : startRead(nextChunks, releasesRows);
                 });
             }
         };
     }
 
-    private CompletableFuture<Iterator<Batch>> startRead(Chunk chunk, boolean releasesRows) {
-        List<Batch> batches;
-        SpillBlock block;
-        synchronized (this) {
-            batches = chunk.batches;
-            block = chunk.block;
+    /** A chunk in memory ends the list, since reading it involves no other thread. */
+    private synchronized List<Chunk> takeChunks(Iterator<Chunk> unreadChunks, long readBytes) {
+        List<Chunk> takenChunks = new ArrayList<>();
+        for (long heapBytes = 0; heapBytes < readBytes && unreadChunks.hasNext(); ) {
+            Chunk chunk = unreadChunks.next();
+            takenChunks.add(chunk);
+            heapBytes += chunk.block == null ? readBytes : chunk.heapBytes;
         }
-        CompletableFuture<Iterator<Batch>> future = block == null
-                ? CompletableFuture.completedFuture(Objects.requireNonNull(batches, "the rows have been released")
-                        .iterator())
-                : space.submitRead(() -> space.readBlock(block));
-        return future.whenComplete((_, _) -> {
-            if (releasesRows) {
-                releaseChunk(chunk);
+        return takenChunks;
+    }
+
+    private CompletableFuture<Iterator<Batch>> startRead(List<Chunk> readChunks, boolean releasesRows) {
+        List<Supplier<Iterator<Batch>>> readers = new ArrayList<>(readChunks.size());
+        boolean readsDisk = false;
+        synchronized (this) {
+            for (Chunk chunk : readChunks) {
+                SpillBlock block = chunk.block;
+                readsDisk |= block != null;
+                readers.add(
+                        block == null
+                                ? Objects.requireNonNull(chunk.batches, "the rows have been released")::iterator
+                                : () -> space.readBlock(block));
             }
-        });
+        }
+        Supplier<Iterator<Batch>> read = () -> concatenateReads(readers);
+        CompletableFuture<Iterator<Batch>> future =
+                readsDisk ? space.submitRead(read) : CompletableFuture.completedFuture(read.get());
+        return releasesRows ? future.whenComplete((_, _) -> readChunks.forEach(this::releaseChunk)) : future;
+    }
+
+    @SuppressWarnings("unchecked")
+    private static Iterator<Batch> concatenateReads(List<Supplier<Iterator<Batch>>> readers) {
+        return ObjectIterators.concat(readers.stream()
+                .map(reader -> ObjectIterators.asObjectIterator(reader.get()))
+                .toArray(ObjectIterator[]::new));
     }
 }

@@ -91,7 +91,8 @@ final class BlockingCompiler {
         RowStream input = compiler.compileNode(node.input(), inputDemand).retainColumns(inputDemand.columns());
         WindowLayout layout =
                 new WindowLayout(node, input.columns(), Columns.retainColumns(input.columns(), demand.columns()));
-        WindowExecution window = new WindowExecution(layout, context);
+        WindowExecution window = new WindowExecution(
+                layout, compiler.environment.assignment().fragment().estimatedInputBytes(), context);
         RowStream output = compiler.openStreamAfter(
                 Pipeline.schedulePipelines(input.pipelines(), window, context),
                 window::createSourceFactory,

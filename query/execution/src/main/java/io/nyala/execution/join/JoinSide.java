@@ -80,7 +80,7 @@ final class JoinSide implements AutoCloseable {
 
     private synchronized PartitionedRows getOrCreatePartitions() {
         if (partitions == null) {
-            partitions = createPartitions(PartitionedRows.MAX_PARTITION_COUNT, 0);
+            partitions = createPartitions(PartitionedRows.SPILLING_PARTITION_COUNT, 0);
         }
         return partitions;
     }

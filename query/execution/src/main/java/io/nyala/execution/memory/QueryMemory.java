@@ -22,6 +22,7 @@ public final class QueryMemory implements AutoCloseable {
     boolean isEvicted;
     boolean isClosed;
     volatile boolean exceedsGrantLimit;
+    private volatile CompletableFuture<Void> awaitedWrite = MemoryPool.READY;
     private @Nullable MemoryReservation largestPinnedReservation;
 
     QueryMemory(MemoryPool pool, long limitBytes, Consumer<NyalaException> failureHandler) {
@@ -40,9 +41,18 @@ public final class QueryMemory implements AutoCloseable {
         return new MemoryReservation(this, ownerName, null, revoker);
     }
 
-    /** Returns a future that is complete unless the query or the pool is over its limit with revocations in progress. */
+    /**
+     * Returns a future that is complete unless the query or the pool is over its limit with revocations in progress, or
+     * throttleUntil is in effect.
+     */
     public CompletableFuture<Void> getRevocationFuture() {
-        return pool.getRevocationFuture(this);
+        CompletableFuture<Void> write = awaitedWrite;
+        return write.isDone() ? pool.getRevocationFuture(this) : write;
+    }
+
+    /** Makes the query's tasks wait for write, which must depend only on the local disk. */
+    public void throttleUntil(CompletableFuture<Void> write) {
+        awaitedWrite = write;
     }
 
     public long getLimitBytes() {

@@ -14,6 +14,10 @@ final class SpillFile {
     /** The JDK copies each transfer through a direct buffer of its size, which the thread keeps. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+    /** Gathers the parts of a block, which would otherwise be copied once more on the heap. */
+    private static final ThreadLocal<ByteBuffer> WRITE_BUFFER =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES));
+
     final FileChannel channel;
 
     // The monitor of the SpillSpace guards these two fields.
@@ -31,7 +35,9 @@ final class SpillFile {
     void writeBytes(ByteString bytes, long position) throws IOException {
         for (int offset = 0; offset < bytes.size(); ) {
             int endOffset = offset + Math.min(MAX_TRANSFER_BYTES, bytes.size() - offset);
-            offset += channel.write(bytes.substring(offset, endOffset).asReadOnlyByteBuffer(), position + offset);
+            ByteBuffer buffer = WRITE_BUFFER.get().clear();
+            bytes.substring(offset, endOffset).copyTo(buffer);
+            offset += channel.write(buffer.flip(), position + offset);
         }
     }
 

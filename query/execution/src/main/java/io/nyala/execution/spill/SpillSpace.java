@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,6 +38,7 @@ public final class SpillSpace implements AutoCloseable {
     private final SpillManager manager;
     private final Consumer<Throwable> errorHandler;
     private final Set<SpillFile> files = new HashSet<>();
+    private final AtomicInteger pendingWriteCount = new AtomicInteger();
 
     /** Held while a file is created. Query threads take only the monitor, so they never wait for that. */
     private final ReentrantLock appendLock = new ReentrantLock();
@@ -56,6 +58,7 @@ public final class SpillSpace implements AutoCloseable {
 
     /** Runs job, which may only write blocks, on an I/O thread. Its failure fails the query. */
     public CompletableFuture<Void> submitWrite(Runnable job) {
+        pendingWriteCount.incrementAndGet();
         return submitJob(
                         () -> {
                             job.run();
@@ -64,10 +67,15 @@ public final class SpillSpace implements AutoCloseable {
                         manager.ioExecutor)
                 .<Void>thenApply(_ -> null)
                 .whenComplete((_, error) -> {
+                    pendingWriteCount.decrementAndGet();
                     if (error != null && !isClosed) {
                         errorHandler.accept(error);
                     }
                 });
+    }
+
+    public int getPendingWriteCount() {
+        return pendingWriteCount.get();
     }
 
     /** Runs job, which may only read blocks, on an I/O thread. */

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class WindowExecution implements SinkFactory {
     private final WindowLayout layout;
     private final NodeContext context;
+    private final int bucketCount;
     private final SpillableRows firstRows;
     private final WorkingSet singleBucketMemory;
 
@@ -36,7 +37,11 @@ public final class WindowExecution implements SinkFactory {
     private @Nullable PartitionedRows hashBuckets;
     private @Nullable SourceFactory singleBucketOutput;
 
-    public WindowExecution(WindowLayout layout, NodeContext context) {
+    /** @param estimatedInputBytes an upper estimate of the input, or 0 if there is none */
+    public WindowExecution(WindowLayout layout, long estimatedInputBytes, NodeContext context) {
+        bucketCount = estimatedInputBytes > context.memory().getLimitBytes()
+                ? PartitionedRows.SPILLING_PARTITION_COUNT
+                : PartitionedRows.MAX_PARTITION_COUNT;
         this.layout = layout;
         this.context = context;
         firstRows = new SpillableRows(Columns.getTypes(layout.inputColumns()), context);
@@ -54,7 +59,7 @@ public final class WindowExecution implements SinkFactory {
         }
         return Sink.switchSink(
                 firstRows.createSink(),
-                () -> !layout.node().orderBy().isEmpty()
+                () -> !layout.getSortKeys().isEmpty()
                         && (firstRows.isSpilled()
                                 || WindowBucket.getRequiredBytes(layout, firstRows) > WorkingSet.getMaxBytes(context)),
                 sorter::createSink);
@@ -120,7 +125,7 @@ public final class WindowExecution implements SinkFactory {
 
     private synchronized PartitionedRows getOrCreateBuckets() {
         if (hashBuckets == null) {
-            hashBuckets = createBuckets(PartitionedRows.MAX_PARTITION_COUNT, 0);
+            hashBuckets = createBuckets(bucketCount, 0);
         }
         return hashBuckets;
     }

@@ -47,8 +47,13 @@ public record WindowLayout(PlanNode.Window node, List<Column> inputColumns, List
                 inputColumns, node.orderBy().stream().map(SortKey::column).toList());
     }
 
-    /** Returns the partition keys, followed by the keys of ORDER BY. */
+    /** Returns the partition keys, followed by the keys of ORDER BY, or none if the input arrives in that order. */
     List<SortKey> getSortKeys() {
+        if (node.partitionBy().isEmpty()
+                && node.input() instanceof PlanNode.RemoteSource source
+                && source.mergeKeys().equals(node.orderBy())) {
+            return List.of();
+        }
         List<SortKey> keys = new ArrayList<>();
         node.partitionBy().forEach(column -> keys.add(new SortKey(column, false, false)));
         keys.addAll(node.orderBy());

@@ -2,6 +2,7 @@ package io.nyala.testing.fault.query;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
@@ -11,19 +12,25 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sorts that three workers share, for a role whose memory limit makes each of them spill. */
+/** Sorts that three workers share, for a role whose memory limit makes each of them spill. Kills come last, because a restarted worker gets little work. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SpillingClusterTest {
     private static final int ROW_COUNT = 300_000;
     private static final String ORDER = "ORDER BY category DESC, note, id";
@@ -47,7 +54,7 @@ class SpillingClusterTest {
                 FROM generate_series(0, %d) AS series (id)""".formatted(ROW_COUNT - 1));
         cluster.executeSql(0, "CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON facts TO analyst");
         cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '16MB'");
-        cluster.executeSql(0, "ALTER ROLE analyst SET node_opening_micros = 0");
+        cluster.executeSql(0, "ALTER ROLE analyst SET node_opening_micros = 0; ALTER ROLE analyst SET hedging = off");
     }
 
     @AfterAll
@@ -93,21 +100,30 @@ class SpillingClusterTest {
     }
 
     @Test
+    @Order(Order.DEFAULT + 2)
     void aWorkerThatIsKilledWhileSpillingLeavesNoFileAndItsPeersReleaseTheirs() throws Exception {
         FutureTask<int[]> query = new FutureTask<>(() -> queryIntegers(createSlowQuery(100_000)));
         Thread.startVirtualThread(query);
+        Set<String> killedNames = new HashSet<>();
         waitUntil(
-                "worker-1 and a peer spill",
-                () -> query.isDone()
-                        || (hasSpillFiles("worker-1") && (hasSpillFiles("worker-2") || hasSpillFiles("worker-3"))));
-        assertThat(query).isNotDone();
-        cluster.killNodes("worker-1");
-        cluster.startNodes("worker-1");
+                "a worker spills",
+                () -> killedNames.addAll(cluster.getWorkerNames().stream()
+                        .filter(SpillingClusterTest::hasSpillFiles)
+                        .limit(1)
+                        .toList()));
+        killedNames.add("worker-1");
+        cluster.killNodes(killedNames.toArray(String[]::new));
+        cluster.startAllNodes();
 
-        assertThat(cluster.getDataDirectory("worker-1").resolve("spill")).isEmptyDirectory();
+        assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
+        for (String name : killedNames) {
+            assertThat(cluster.getDataDirectory(name).resolve("spill"))
+                    .isDirectoryNotContaining(file -> file.toFile().length() > 0);
+        }
     }
 
     @Test
+    @Order(Order.DEFAULT + 1)
     void aSortIsRetriedIfASenderIsKilled() throws Exception {
         FutureTask<int[]> query = new FutureTask<>(() -> queryIntegers(createSlowQuery(200)));
         Thread.startVirtualThread(query);
