@@ -12,6 +12,8 @@ import java.util.TreeMap;
 final class ActivityCounters {
     private static final List<String> METRIC_NAMES = List.of(
             "merged_files", "moved_replica_sets", "restored_replicas", "deleted_replicas", "query_extra_attempts");
+    private static final List<String> QUERY_COLUMNS =
+            List.of("spilled_byte_count", "cached_result_count", "cached_file_count");
 
     private record Counter(long processId, String name) {}
 
@@ -40,12 +42,13 @@ final class ActivityCounters {
         sampleWorkers(workerNames);
         Map<String, Long> totals = new TreeMap<>();
         values.forEach((counter, value) -> totals.merge(counter.name, value, Long::sum));
-        String spillingCount = nodes.executeSql(
-                        nodes.getWorkerNames().indexOf(workerNames.getFirst()),
-                        "SELECT count(*) FROM system.queries WHERE spilled_byte_count > 0")
-                .getFirst()
-                .getFirst();
-        totals.put("recent_queries_that_spilled", Long.valueOf(String.valueOf(spillingCount)));
+        int workerIndex = nodes.getWorkerNames().indexOf(workerNames.getFirst());
+        for (String column : QUERY_COLUMNS) {
+            String count = nodes.executeSql(workerIndex, "SELECT count(*) FROM system.queries WHERE " + column + " > 0")
+                    .getFirst()
+                    .getFirst();
+            totals.put("recent_queries_with_" + column, Long.valueOf(String.valueOf(count)));
+        }
         return new Event.Activity(totals);
     }
 }

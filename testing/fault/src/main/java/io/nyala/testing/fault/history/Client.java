@@ -66,6 +66,8 @@ final class Client implements AutoCloseable {
             executeSql("SET node_opening_micros = 0");
             executeSql("SET max_query_attempts = " + maxAttemptCount);
             executeSql("SET min_metadata_version = " + highestVersion);
+            // A cached result runs no fragment, so half of the sessions do without the cache.
+            executeSql("SET query_cache = " + (session % 2 == 0 ? "on" : "off"));
             if (isShuffleForced) {
                 executeSql("SET disabled_optimizer_rules = 'broadcast_joins'");
             }
