@@ -2,6 +2,7 @@ package io.nyala.storage.maintenance;
 
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
@@ -10,6 +11,8 @@ import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,6 +31,8 @@ final class ReplicaRestorer {
     private static final int CONCURRENT_BATCH_COUNT = 4;
     private static final int BATCH_FILE_COUNT = 64;
     private static final long MAX_RETRY_SECONDS = 8;
+    /** How many workers outside its replica set are asked for a file at each retry. */
+    private static final int SEARCHED_WORKER_COUNT = 4;
 
     final LongAdder restoredCount = new LongAdder();
 
@@ -100,6 +105,29 @@ final class ReplicaRestorer {
                         snapshot.listReleasedWorkers(setId).stream())
                 .distinct()
                 .toList();
+        List<String> errors = copyFiles(files, sourceNames);
+        if (errors.isEmpty()) {
+            return errors;
+        } else if (files.size() > 1) {
+            // The error does not say which of the other files have been restored.
+            return files.stream()
+                    .flatMap(file -> restoreFiles(List.of(file), snapshot).stream())
+                    .toList();
+        }
+        // The target of an unfinished move may have the last copy, and the metadata does not name it.
+        List<String> otherNames = peers.membership().getView().getAvailableWorkers().stream()
+                .map(WorkerInfo::name)
+                .filter(name -> !sourceNames.contains(name))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(otherNames);
+        return copyFiles(files, otherNames.stream().limit(SEARCHED_WORKER_COUNT).toList())
+                        .isEmpty()
+                ? List.of()
+                : errors;
+    }
+
+    /** Returns the error message, if there is one. */
+    private List<String> copyFiles(List<DataFile> files, List<String> sourceNames) {
         try {
             Futures.awaitResult(copier.requestCopies(
                     peers.getLocalName(), files.stream().map(FileIdentity::of).toList(), sourceNames, CopyMode.REPAIR));
@@ -107,12 +135,7 @@ final class ReplicaRestorer {
             restoredCount.add(files.size());
             return List.of();
         } catch (NyalaException e) {
-            // The error does not say which of the other files have been restored.
-            return files.size() == 1
-                    ? List.of(e.getMessage())
-                    : files.stream()
-                            .flatMap(file -> restoreFiles(List.of(file), snapshot).stream())
-                            .toList();
+            return List.of(e.getMessage());
         }
     }
 }

@@ -3,24 +3,41 @@ package io.nyala.storage.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.storage.TestWorkers;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** The members a and b lose their disks, and only c has a copy. */
 class ReplicaRestorerTest {
     @Test
     void restoresFromAFormerMemberDuringItsGracePeriod(@TempDir Path root) throws InterruptedException {
         try (TestWorkers workers = new TestWorkers(root, "a", "b", "c")) {
             long fileId = workers.addFile("a", "b", "c");
             workers.moveSet(0, "a", "b");
-            List.of("a", "b").forEach(workers::restartWithEmptyDisk);
-            TestWorkers.Worker worker = workers.getWorker("a");
-            worker.suspects().addFile(fileId);
-
-            new ReplicaRestorer(worker.peers(), worker.copier(), worker.suspects()).restoreReplicas();
-
-            assertThat(workers.findHolders(fileId)).containsExactly("a", "c");
+            assertRestored(workers, fileId);
         }
+    }
+
+    @Test
+    void restoresFromTheTargetOfAnUnfinishedMove(@TempDir Path root) throws IOException, InterruptedException {
+        try (TestWorkers workers = new TestWorkers(root, "a", "b", "c")) {
+            long fileId = workers.addFile("a", "b");
+            workers.getWorker("c")
+                    .directory()
+                    .linkFile(fileId, workers.getWorker("a").directory().getPath(fileId));
+            assertRestored(workers, fileId);
+        }
+    }
+
+    private static void assertRestored(TestWorkers workers, long fileId) throws InterruptedException {
+        List.of("a", "b").forEach(workers::restartWithEmptyDisk);
+        TestWorkers.Worker worker = workers.getWorker("a");
+        worker.suspects().addFile(fileId);
+
+        new ReplicaRestorer(worker.peers(), worker.copier(), worker.suspects()).restoreReplicas();
+
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "c");
     }
 }
