@@ -83,13 +83,32 @@ final class Client implements AutoCloseable {
 
     /** Returns whether the read succeeded. */
     boolean runRead(List<Probe> probes, boolean isFinal) {
+        Event.Read read = executeRead(Probe.createQuery(probes), probes, isFinal);
+        history.appendEvent(read);
+        if (read.call().error() == null) {
+            highestVersion = Math.max(highestVersion, read.version());
+            hasWriteAfterLastRead = false;
+        }
+        return read.call().error() == null;
+    }
+
+    void runPastRead(Probe probe, long version) {
+        history.appendEvent(new Event.PastRead(executeRead(probe.createPastQuery(version), List.of(probe), false)));
+    }
+
+    /** Returns the highest metadata version that the session has read. */
+    long getHighestVersion() {
+        return highestVersion;
+    }
+
+    private Event.Read executeRead(String sql, List<Probe> probes, boolean isFinal) {
         long startMillis = history.getElapsedMillis();
         long version = -1;
         String error = null;
         Map<RowGroup, BitSet> idsByValues = new LinkedHashMap<>();
         List<RowGroup> groups = new ArrayList<>();
         try (Statement statement = Objects.requireNonNull(connection).createStatement();
-                ResultSet rows = statement.executeQuery(Probe.createQuery(probes))) {
+                ResultSet rows = statement.executeQuery(sql)) {
             while (rows.next()) {
                 if (rows.getString(1).equals(Probe.VERSION_LABEL)) {
                     version = rows.getLong(3);
@@ -102,16 +121,12 @@ final class Client implements AutoCloseable {
                 }
                 ids.set(rows.getInt(2));
             }
-            highestVersion = Math.max(highestVersion, version);
-            hasWriteAfterLastRead = false;
         } catch (SQLException e) {
             error = handleError(e);
         }
         idsByValues.forEach((values, ids) ->
                 groups.add(new RowGroup(values.probe(), values.rowCount(), values.sum(), WriteIds.formatRanges(ids))));
-        history.appendEvent(
-                new Event.Read(createCall(startMillis, error), probes, maxAttemptCount, isFinal, version, groups));
-        return error == null;
+        return new Event.Read(createCall(startMillis, error), probes, maxAttemptCount, isFinal, version, groups);
     }
 
     Outcome runWrite(WriteKind kind, int writeId, boolean isSync) {

@@ -12,7 +12,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks the content of the reads and the kinds of errors: P1, P2, P3 and the safety half of P6. */
 final class ConsistencyChecker {
@@ -38,7 +40,13 @@ final class ConsistencyChecker {
                 .filter(read -> read.call().error() == null)
                 .toList();
         Map<String, List<Observation>> observationsBySet = new HashMap<>();
-        for (Read read : reads) {
+        Set<Read> pastReads = history.getEvents(Event.PastRead.class).stream()
+                .map(Event.PastRead::read)
+                .collect(Collectors.toSet());
+        for (Read read : Stream.concat(
+                        reads.stream(),
+                        pastReads.stream().filter(past -> past.call().error() == null))
+                .toList()) {
             for (Probe probe : read.probes()) {
                 Observation observation = new Observation(read, probe, collectWriteIds(read, probe));
                 if (probe.setName != null) {
@@ -55,9 +63,12 @@ final class ConsistencyChecker {
         observationsBySet.forEach((setName, observations) -> {
             List<Write> writes = writesBySet.getOrDefault(setName, List.of());
             checkVersionOrder(observations);
-            observations.forEach(observation -> checkVisibility(observation, writes));
+            observations.stream()
+                    .filter(observation -> !pastReads.contains(observation.read))
+                    .forEach(observation -> checkVisibility(observation, writes));
         });
         checkSessionVersions(reads);
+        pastReads.forEach(read -> checkErrorState(read.call(), FAULT_STATES + "|72000"));
         history.getEvents(Read.class).forEach(read -> checkErrorState(read.call(), FAULT_STATES));
         history.getEvents(Write.class)
                 .forEach(write -> checkErrorState(

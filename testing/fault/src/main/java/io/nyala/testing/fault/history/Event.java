@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Header.class),
     @JsonSubTypes.Type(Event.Write.class),
     @JsonSubTypes.Type(Event.Read.class),
+    @JsonSubTypes.Type(Event.PastRead.class),
     @JsonSubTypes.Type(Event.Fault.class),
     @JsonSubTypes.Type(Event.Dispatch.class),
     @JsonSubTypes.Type(Event.Activity.class),
@@ -58,6 +59,9 @@ sealed interface Event {
     record Read(
             Call call, List<Probe> probes, int maxAttemptCount, boolean isFinal, long version, List<RowGroup> rowGroups)
             implements Event {}
+
+    /** A read FOR SYSTEM_VERSION AS OF read.version(), of which only the content and the kind of error are checked. */
+    record PastRead(Read read) implements Event {}
 
     /**
      * @param nodes the affected node, or both ends of the affected links

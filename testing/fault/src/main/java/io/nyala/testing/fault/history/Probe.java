@@ -38,6 +38,7 @@ enum Probe {
             SELECT substr(column_name, 2)::bigint, 1, 0 FROM information_schema.columns
             WHERE table_schema = current_schema() AND table_name = 'markers' AND column_name <> 'id'""");
 
+    static final List<Probe> PAST_PROBES = List.of(ENTRY_SCAN, ENTRY_JOIN, REVISION_SCAN, BALANCE_SCAN, LIST_SCAN);
     static final String VERSION_LABEL = "VERSION";
     static final List<String> SETUP_STATEMENTS = List.of(
             "CREATE TABLE facts (id bigint, mirror_id bigint, part bigint) PARTITIONED BY (part)",
@@ -65,6 +66,15 @@ enum Probe {
         this.expectedRowCount = expectedRowCount;
         this.expectedSum = expectedSum;
         this.sql = sql;
+    }
+
+    /** As createQuery at an earlier version, for one of PAST_PROBES. */
+    String createPastQuery(long version) {
+        return createQuery(List.of(this))
+                .replace("metadata_version()", version + "::bigint")
+                .replaceAll(
+                        "(FROM|JOIN) (entries|receipts|revisions|balances|lists)",
+                        "$0 FOR SYSTEM_VERSION AS OF " + version);
     }
 
     /** Returns one statement whose rows are (label, write id, row count, sum), with the version in a row of its own. */

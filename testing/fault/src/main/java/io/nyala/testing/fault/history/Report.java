@@ -36,6 +36,10 @@ final class Report {
         text.add("rounds: " + faults.stream().map(Fault::endMillis).distinct().count());
         text.add("reads: %d %s, longest %d ms"
                 .formatted(reads.size(), countBy(readCalls, Report::getResultCode), findLongestMillis(readCalls)));
+        text.add("reads of earlier versions: "
+                + countBy(
+                        history.getEvents(Event.PastRead.class),
+                        past -> getResultCode(past.read().call())));
         text.add("writes: %d %s, longest %d ms"
                 .formatted(writes.size(), countBy(writeCalls, Report::getResultCode), findLongestMillis(writeCalls)));
         text.add("write outcomes: " + countBy(writes, write -> write.kind() + "/" + write.outcome()));

@@ -22,6 +22,7 @@ final class Workload {
     private static final List<Probe> ALL_PROBES = List.of(Probe.values());
     private static final Duration FINAL_CHECK_TIMEOUT = Duration.ofMinutes(3);
     private static final int OPERATIONS_PER_CONNECTION = 10;
+    private static final int MAX_PAST_VERSION_COUNT = 300;
     private static final int LOAD_REPETITION_COUNT = 3;
     private static final Executor THREAD_PER_TASK =
             task -> Thread.ofPlatform().daemon().start(task);
@@ -35,6 +36,7 @@ final class Workload {
     private final AtomicInteger writeCount = new AtomicInteger();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final List<CompletableFuture<Void>> clientFutures = new ArrayList<>();
+    private long setupVersion;
 
     Workload(HistoryFile history, List<Endpoint> endpoints, long seed, Duration statementTimeout, boolean isSyncOnly) {
         this.history = history;
@@ -54,6 +56,7 @@ final class Workload {
                 client.executeSql(sql);
             }
             client.runRead(ALL_PROBES, false);
+            setupVersion = client.getHighestVersion();
         }
         for (int attemptCount : new int[] {1, DEFAULT_ATTEMPT_COUNT, DEFAULT_ATTEMPT_COUNT, DEFAULT_ATTEMPT_COUNT}) {
             startClient(attemptCount, 200, this::runRandomRead);
@@ -133,11 +136,16 @@ final class Workload {
 
     private void runRandomRead(Client client, SplittableRandom random) {
         Probe first = ALL_PROBES.get(random.nextInt(ALL_PROBES.size()));
-        client.runRead(
+        boolean hasSucceeded = client.runRead(
                 Arrays.stream(Probe.values())
                         .filter(probe -> probe == first || random.nextInt(4) == 0)
                         .toList(),
                 false);
+        if (hasSucceeded && random.nextInt(8) == 0) {
+            client.runPastRead(
+                    Probe.PAST_PROBES.get(random.nextInt(Probe.PAST_PROBES.size())),
+                    Math.max(setupVersion, client.getHighestVersion() - random.nextInt(MAX_PAST_VERSION_COUNT)));
+        }
     }
 
     private void startClient(int attemptCount, int maxPauseMillis, BiConsumer<Client, SplittableRandom> operation) {

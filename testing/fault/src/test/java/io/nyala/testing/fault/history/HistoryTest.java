@@ -138,6 +138,15 @@ class HistoryTest {
     }
 
     @Test
+    void readOfAnEarlierVersionMustEqualThatVersion() {
+        Read original = createRead(READER, 50, 5, "");
+        assertThat(findPromises(original, new Event.PastRead(createRead(READER, 200, 5, ""))))
+                .isEmpty();
+        assertThat(findPromises(original, new Event.PastRead(createRead(READER, 200, 5, "1"))))
+                .containsExactly("P1");
+    }
+
+    @Test
     void removedWorkerMayFailButNotReadStale() {
         Fault removal = new Fault(FaultKind.REMOVAL, "worker", List.of(COORDINATOR), 110, 150);
         assertThat(findPromises(removal, createFailedRead(3, 10))).isEmpty();
