@@ -35,6 +35,7 @@ final class FaultInjector {
     private final LocalCluster nodes;
     private final HistoryFile history;
     private final Disks disks;
+    private final OperatorProcedures operator;
     /** The workers that no round has removed. Changes only between rounds. */
     private final List<String> workerNames;
 
@@ -46,6 +47,7 @@ final class FaultInjector {
         this.nodes = cluster.nodes();
         this.history = history;
         this.disks = new Disks(nodes);
+        this.operator = new OperatorProcedures(nodes, disks, history);
         this.workerNames = new ArrayList<>(nodes.getWorkerNames());
         for (List<String> names : List.of(nodes.getWorkerNames(), nodes.getCatalogNames())) {
             for (String name : names) {
@@ -73,9 +75,7 @@ final class FaultInjector {
         try {
             runConcurrently(tasks);
             reportExitedNodes(faults);
-            if (faults.stream().anyMatch(fault -> fault.kind() == FaultKind.FOREIGN_DISK)) {
-                eraseReplicasWithForeignId(faults);
-            }
+            operator.applyProcedures(faults, workerNames);
             removedNames.forEach(name -> Await.waitUntil(
                     name + " exits after its removal",
                     () -> nodes.findProcess(name).isEmpty()));
@@ -100,25 +100,6 @@ final class FaultInjector {
                         endMillis < 0 ? history.getElapsedMillis() : endMillis));
             }
             appliedFaults.clear();
-        }
-    }
-
-    /** Follows "Cluster identity" in docs/recovery.md for the empty catalog replicas that have joined a foreign one. */
-    private void eraseReplicasWithForeignId(List<PlannedFault> faults) throws IOException, InterruptedException {
-        List<String> names = new ArrayList<>();
-        for (PlannedFault fault : faults) {
-            String name = fault.nodes().getFirst();
-            if (fault.kind() == FaultKind.EMPTY_DISK && fault.role().equals("catalog") && disks.hasForeignId(name)) {
-                nodes.killNodes(name);
-                disks.eraseDisk(name);
-                names.add(name);
-            }
-        }
-        if (!names.isEmpty()) {
-            nodes.startNodes(names.toArray(String[]::new));
-            workerNames.stream()
-                    .filter(name -> nodes.readMetric(name, "nyala_halted") > 0)
-                    .forEach(nodes::killNodes);
         }
     }
 
