@@ -3,6 +3,7 @@ package io.nyala.parquet.encoding;
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.parquet.ParquetFormatException;
+import java.util.function.IntUnaryOperator;
 
 /** A read position within a page. The array extends PADDING_BYTES past end, so that decoders can load whole words. */
 public final class ByteCursor {
@@ -12,7 +13,17 @@ public final class ByteCursor {
     final int end;
     int position;
 
+    private final IntUnaryOperator producer;
+    private int availableEnd;
+
     public ByteCursor(byte[] bytes, int position, int end) {
+        this(bytes, position, end, IntUnaryOperator.identity());
+        availableEnd = Integer.MAX_VALUE;
+    }
+
+    /** @param producer fills bytes at least up to the given index, and returns the index up to which they are filled */
+    public ByteCursor(byte[] bytes, int position, int end, IntUnaryOperator producer) {
+        this.producer = producer;
         this.bytes = bytes;
         this.position = position;
         this.end = end;
@@ -38,7 +49,15 @@ public final class ByteCursor {
         checkFormat(length >= 0 && length <= end - position, "a page ends before its last value");
         int start = position;
         position += (int) length;
+        produceBytes(position);
         return start;
+    }
+
+    /** Makes the bytes before requiredEnd readable, for a decoder that looks beyond position. */
+    void produceBytes(int requiredEnd) {
+        if (requiredEnd > availableEnd) {
+            availableEnd = producer.applyAsInt(Math.min(requiredEnd, end));
+        }
     }
 
     int readByte() {

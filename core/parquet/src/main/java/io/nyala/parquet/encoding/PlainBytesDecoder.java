@@ -27,12 +27,12 @@ final class PlainBytesDecoder implements ValueDecoder {
         byte[] bytes = input.bytes;
         int position = input.position;
         for (int index = 0; index < count; index++) {
-            int length = readLength(bytes, position, input.end);
+            int length = readLength(position);
             starts[index] = position + Integer.BYTES;
             lengths[index] = length;
             position += Integer.BYTES + length;
         }
-        input.position = position;
+        input.skipBytes(position - input.position);
         return new BytesVector(bytes, starts, lengths, null, count);
     }
 
@@ -54,7 +54,7 @@ final class PlainBytesDecoder implements ValueDecoder {
                 skipValues(indexes[index] - valueIndex);
                 valueIndex = indexes[index];
                 starts[index] = input.position + Integer.BYTES;
-                lengths[index] = readLength(input.bytes, input.position, input.end);
+                lengths[index] = readLength(input.position);
             }
             skipValues(count - valueIndex);
         }
@@ -69,14 +69,15 @@ final class PlainBytesDecoder implements ValueDecoder {
         }
         int position = input.position;
         for (int index = 0; index < count; index++) {
-            position += Integer.BYTES + readLength(input.bytes, position, input.end);
+            position += Integer.BYTES + readLength(position);
         }
-        input.position = position;
+        input.skipBytes(position - input.position);
     }
 
-    private static int readLength(byte[] bytes, int position, int end) {
-        int length = LittleEndian.getInt(bytes, position);
-        checkFormat(length >= 0 && length <= end - position - Integer.BYTES, "a value extends past its page");
+    private int readLength(int position) {
+        input.produceBytes(position + Integer.BYTES);
+        int length = LittleEndian.getInt(input.bytes, position);
+        checkFormat(length >= 0 && length <= input.end - position - Integer.BYTES, "a value extends past its page");
         return length;
     }
 }

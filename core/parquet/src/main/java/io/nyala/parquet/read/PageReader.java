@@ -25,6 +25,7 @@ import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Walks through the pages of one column chunk, and reads and decompresses only those that are asked for. */
@@ -178,9 +179,16 @@ final class PageReader {
         byte[] bytes = isRetained ? new byte[paddedLength] : buffers.getPageBytes(paddedLength);
         System.arraycopy(source.bytes(), source.start(), bytes, 0, (int) levelBytes);
         if (targetLength > levelBytes) {
-            PageDecompressor.decompressPage(
-                    codec, source.skipBytes((int) levelBytes), new Range(bytes, 0, targetLength).skipBytes((int)
-                                    levelBytes));
+            Range input = source.skipBytes((int) levelBytes);
+            Range output = new Range(bytes, 0, targetLength).skipBytes((int) levelBytes);
+            if (codec == CompressionCodec.SNAPPY && encoding == Encoding.PLAIN) {
+                // Values are read while they are in the cache, and those after the last selected row are not
+                // decompressed.
+                SnappyDecoder decoder =
+                        new SnappyDecoder(input, output, column.scalar().physicalType() == Type.BYTE_ARRAY);
+                return new ByteCursor(bytes, 0, targetLength, decoder::decodeUpTo);
+            }
+            PageDecompressor.decompressPage(codec, input, output);
         }
         return new ByteCursor(bytes, 0, targetLength);
     }

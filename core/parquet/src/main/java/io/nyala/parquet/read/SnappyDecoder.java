@@ -20,7 +20,7 @@ final class SnappyDecoder {
     private static final int TINY_LITERAL_MASK = 0xF3;
 
     /** One iteration of the fast loop reads and writes fewer bytes than this. */
-    private static final int MARGIN_BYTES = 32;
+    private static final int MARGIN_BYTES = 96;
 
     /** The fast loop returns this often, so that the JIT compiler sees many short calls. */
     private static final int STEP_BYTES = 2048;
@@ -28,6 +28,12 @@ final class SnappyDecoder {
     /** By tag: the length in the low byte, and above it the offset bits that the tag holds. */
     private static final int[] TAG_FIELDS = createTagFields();
 
+    /** decodeUpTo goes this far beyond the requested position. */
+    private static final int READ_AHEAD_BYTES = 16 * 1024;
+
+    private static final int MAX_COPY_LENGTH = 64;
+
+    private final boolean isText;
     private final byte[] input;
     private final int inputEnd;
     private final byte[] output;
@@ -36,7 +42,9 @@ final class SnappyDecoder {
     private int inputPosition;
     private int outputPosition;
 
-    private SnappyDecoder(Range source, Range target) {
+    /** @param isText whether the order of literals and copies is likely to be unpredictable */
+    SnappyDecoder(Range source, Range target, boolean isText) {
+        this.isText = isText;
         input = source.bytes();
         inputPosition = source.start();
         inputEnd = source.start() + source.length();
@@ -44,20 +52,82 @@ final class SnappyDecoder {
         outputStart = target.start();
         outputPosition = target.start();
         outputEnd = target.start() + target.length();
+        checkFormat(readDeclaredLength() == target.length(), "a Snappy block's size differs from its page's");
     }
 
     /** Returns the number of bytes written to target. */
     static int decodeBlock(Range source, Range target) {
-        SnappyDecoder decoder = new SnappyDecoder(source, target);
-        checkFormat(decoder.readDeclaredLength() == target.length(), "a Snappy block's size differs from its page's");
-        while (decoder.inputPosition < decoder.inputEnd) {
-            decoder.decodeShortElements();
-            decoder.decodeElement();
-        }
-        return decoder.outputPosition - target.start();
+        return new SnappyDecoder(source, target, false).decodeUpTo(target.start() + target.length()) - target.start();
     }
 
-    /** Decodes elements of up to 16 bytes by copying whole words, until another element or a margin is reached. */
+    /** Decodes at least up to an index of the target's array, and returns the index reached. Later bytes are undefined. */
+    int decodeUpTo(int requiredEnd) {
+        while (inputPosition < inputEnd
+                && (outputPosition - READ_AHEAD_BYTES < requiredEnd || outputPosition == outputEnd)) {
+            if (isText && outputEnd - outputPosition > 4 * STEP_BYTES) {
+                decodeWithoutBranches();
+            } else {
+                decodeShortElements();
+            }
+            decodeElement();
+        }
+        checkFormat(outputPosition >= requiredEnd, "Snappy data is truncated");
+        return outputPosition;
+    }
+
+    /**
+     * Like decodeShortElements, without a branch between literal and copy: the next input is staged in the unwritten
+     * end of the output, so that both read from one array.
+     */
+    private void decodeWithoutBranches() {
+        byte[] bytes = output;
+        int stageStart = outputEnd - STEP_BYTES;
+        int stagedLength = Math.min(STEP_BYTES / 2, inputEnd - inputPosition);
+        System.arraycopy(input, inputPosition, bytes, stageStart, stagedLength);
+        int from = stageStart;
+        int to = outputPosition;
+        int firstIndex = outputStart;
+        int sourceLimit = stageStart + stagedLength - MARGIN_BYTES;
+        while (from < sourceLimit && to < stageStart - MARGIN_BYTES) {
+            int word = LittleEndian.getInt(bytes, from);
+            int kind = word & 3;
+            int literalMask = (kind - 1) >> 31;
+            int fields = TAG_FIELDS[word & 0xFF];
+            int length = fields & 0xFF;
+            int offset = (fields >>> 8) | ((word >>> 8) & ~(-1 << (kind << 3)));
+            int start = to - offset;
+            start += (from + 1 - start) & literalMask;
+            if (((16 - length) | ((offset - length) & ~literalMask) | (start - firstIndex)) >= 0) {
+                long secondWord = LittleEndian.getLong(bytes, start + 8);
+                LittleEndian.putLong(bytes, to, LittleEndian.getLong(bytes, start));
+                LittleEndian.putLong(bytes, to + 8, secondWord);
+            } else if (length <= MAX_COPY_LENGTH && (kind == LITERAL || offset >= 8) && start >= firstIndex) {
+                copyWords(bytes, start, bytes, to, length);
+            } else {
+                break;
+            }
+            from += 1 + kind + ((((word & 0xFF) >>> 2) + 1) & literalMask);
+            to += length;
+        }
+        inputPosition += from - stageStart;
+        outputPosition = to;
+    }
+
+    /** Copies up to 64 bytes, rounded up to a multiple of 32. Ranges in one array must be at least 8 bytes apart. */
+    private static void copyWords(byte[] source, int from, byte[] target, int to, int length) {
+        copyFourWords(source, from, target, to);
+        if (length > 32) {
+            copyFourWords(source, from + 32, target, to + 32);
+        }
+    }
+
+    private static void copyFourWords(byte[] source, int from, byte[] target, int to) {
+        for (int index = 0; index < 32; index += 8) {
+            LittleEndian.putLong(target, to + index, LittleEndian.getLong(source, from + index));
+        }
+    }
+
+    /** Decodes elements of up to 64 bytes by copying whole words, until another element or a margin is reached. */
     private void decodeShortElements() {
         byte[] source = input;
         byte[] target = output;
@@ -77,21 +147,36 @@ final class SnappyDecoder {
             int kind = (int) word & 3;
             int fields = TAG_FIELDS[(int) word & 0xFF];
             int length = fields & 0xFF;
-            if (length > 16) {
+            if (length > MAX_COPY_LENGTH) {
                 break;
             }
             if (kind == LITERAL) {
                 LittleEndian.putLong(target, to, LittleEndian.getLong(source, from + 1));
                 LittleEndian.putLong(target, to + 8, LittleEndian.getLong(source, from + 9));
+                if (length > 16) {
+                    copyWords(source, from + 17, target, to + 16, length - 16);
+                }
                 from += length + 1;
             } else {
                 int offset = (fields >>> 8) | (((int) word >>> 8) & ~(-1 << (kind << 3)));
-                if (offset < Math.min(length, 8) || offset > to - outputStart) {
+                if (offset > to - outputStart) {
                     break;
                 }
-                LittleEndian.putLong(target, to, LittleEndian.getLong(target, to - offset));
+                long firstWord = LittleEndian.getLong(target, to - offset);
+                if (offset < Math.min(length, 8)) {
+                    if (offset != Integer.BYTES) {
+                        break;
+                    }
+                    // A run of one 32-bit value.
+                    firstWord = (firstWord << Integer.SIZE) | (firstWord & 0xFFFF_FFFFL);
+                    offset = Long.BYTES;
+                }
+                LittleEndian.putLong(target, to, firstWord);
                 if (length > 8) {
                     LittleEndian.putLong(target, to + 8, LittleEndian.getLong(target, to - offset + 8));
+                }
+                if (length > 16) {
+                    copyWords(target, to - offset + 16, target, to + 16, length - 16);
                 }
                 from += kind + 1;
             }
@@ -125,10 +210,8 @@ final class SnappyDecoder {
     /** A copy that overlaps its source repeats it, so each step may double the copied length. */
     private void copyOutput(int offset, int length) {
         int start = outputPosition - offset;
-        if (offset >= 8 && length + 8 <= outputEnd - outputPosition) {
-            for (int index = 0; index < length; index += 8) {
-                LittleEndian.putLong(output, outputPosition + index, LittleEndian.getLong(output, start + index));
-            }
+        if (offset >= 8 && MAX_COPY_LENGTH <= outputEnd - outputPosition) {
+            copyWords(output, start, output, outputPosition, length);
             return;
         }
         for (int copiedLength = 0; copiedLength < length; copiedLength += offset + copiedLength) {
@@ -158,13 +241,14 @@ final class SnappyDecoder {
         return number;
     }
 
-    /** The length of a copy with a four-byte offset is given as 255, which keeps it out of the fast loop. */
+    /** A long literal and a copy with a four-byte offset have the length 255, which keeps them out of the fast loops. */
     private static int[] createTagFields() {
         int[] fields = new int[256];
         for (int tag = 0; tag < fields.length; tag++) {
             fields[tag] = switch (tag & 3) {
                 case COPY_WITH_SHORT_OFFSET -> (4 + ((tag >>> 2) & 7)) | (tag >>> 5 << 16);
                 case COPY_WITH_LONG_OFFSET -> 0xFF;
+                case LITERAL -> (tag >>> 2) < MAX_INLINE_LITERAL_LENGTH ? (tag >>> 2) + 1 : 0xFF;
                 default -> (tag >>> 2) + 1;
             };
         }

@@ -44,6 +44,39 @@ class SnappyDecoderTest {
         assertThat(new String(decodeBlock(block, 7), StandardCharsets.US_ASCII)).isEqualTo("abababa");
     }
 
+    @Test
+    void decodesLongAndDamagedBlocksInSteps() throws IOException {
+        Random random = new Random(3);
+        for (int trial = 0; trial < 1500; trial++) {
+            byte[] page = createPage(1 + random.nextInt(70_000), random);
+            byte[] block = Snappy.compress(page);
+            if (trial % 3 > 0) {
+                block[random.nextInt(block.length)] = (byte) random.nextInt();
+            }
+            boolean isValid = Snappy.isValidCompressedBuffer(block) && Snappy.uncompressedLength(block) == page.length;
+            assertThat(decodeInSteps(block, page.length, random))
+                    .isEqualTo(isValid ? Snappy.uncompress(block) : new byte[0]);
+        }
+    }
+
+    /** Copies each part as soon as the decoder reports it. Returns no bytes if block is refused. */
+    private static byte[] decodeInSteps(byte[] block, int length, Random random) {
+        byte[] target = new byte[GUARD_BYTES + length];
+        byte[] page = new byte[length];
+        try {
+            SnappyDecoder decoder = new SnappyDecoder(
+                    new Range(block, 0, block.length), new Range(target, GUARD_BYTES, length), random.nextBoolean());
+            for (int start = GUARD_BYTES; start < target.length; ) {
+                int end = decoder.decodeUpTo(Math.min(target.length, start + 1 + random.nextInt(9000)));
+                System.arraycopy(target, start, page, start - GUARD_BYTES, end - start);
+                start = end;
+            }
+        } catch (ParquetFormatException _) {
+            return new byte[0];
+        }
+        return page;
+    }
+
     /** Returns no bytes if block is refused. Checks that the bytes around the target are untouched. */
     private static byte[] decodeBlock(byte[] block, int length) {
         byte[] target = new byte[length + 2 * GUARD_BYTES];
