@@ -9,6 +9,7 @@ import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BatchCodec;
 import io.nyala.vector.BytesVector;
+import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
@@ -223,8 +224,22 @@ public final class CollectingAccumulator implements Accumulator {
             int @Nullable [] groupIds, int groupCount, Vector[] vectors, int firstIndex, int rowCount) {
         reserveGroups(groupCount);
         for (int index = 0; index < parameters.size(); index++) {
-            parameters.get(index).addRows(groupIds, groupCount, new Vector[] {vectors[firstIndex + index]}, rowCount);
+            // A group that has rows has received the same constant before.
+            if (!(vectors[firstIndex + index] instanceof ConstantVector) || hasEmptyGroup(groupIds, rowCount)) {
+                parameters
+                        .get(index)
+                        .addRows(groupIds, groupCount, new Vector[] {vectors[firstIndex + index]}, rowCount);
+            }
         }
+    }
+
+    private boolean hasEmptyGroup(int @Nullable [] groupIds, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            if (rowCounts[StrictAccumulator.getGroup(groupIds, row)] == 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void assignRow(int group, int row) {

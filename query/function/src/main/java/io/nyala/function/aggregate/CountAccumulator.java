@@ -3,11 +3,12 @@ package io.nyala.function.aggregate;
 import io.nyala.function.Accumulator;
 import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.ArrayGather;
+import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the rows whose arguments, if there are any, are not NULL. */
@@ -17,22 +18,12 @@ public final class CountAccumulator implements Accumulator {
     @Override
     public void addRows(int @Nullable [] groupIds, int groupCount, Vector[] arguments, int rowCount) {
         reserveGroups(groupCount);
-        int[] groups = groupIds;
-        int valueCount = rowCount;
-        for (Vector argument : arguments) {
-            if (Vectors.canHaveNulls(argument)) {
-                boolean[] nulls = Vectors.mergeNulls(
-                        Arrays.stream(arguments).map(Vector::toFlat).toArray(FlatVector[]::new), rowCount);
-                int[] rows = Arrays.copyOf(RowRanges.getSequence(rowCount), rowCount);
-                valueCount = Vectors.removeNulls(nulls, rows, rowCount);
-                groups = groupIds == null ? null : ArrayGather.gatherInts(groupIds, rows, valueCount);
-                break;
-            }
-        }
-        if (groups == null) {
-            counts[0] += valueCount;
+        boolean[] nulls = findNulls(arguments, rowCount);
+        int onlyGroup = StrictAccumulator.findOnlyGroup(groupIds, rowCount);
+        if (onlyGroup >= 0) {
+            counts[onlyGroup] += countValues(nulls, rowCount);
         } else {
-            incrementCounts(counts, groups, valueCount);
+            incrementCounts(counts, Objects.requireNonNull(groupIds), nulls, rowCount);
         }
     }
 
@@ -62,9 +53,30 @@ public final class CountAccumulator implements Accumulator {
         return 8L * counts.length;
     }
 
-    private static void incrementCounts(long[] counts, int[] groupIds, int rowCount) {
+    /** Returns the number of rows that are not NULL. */
+    static int countValues(boolean @Nullable [] nulls, int rowCount) {
+        int valueCount = rowCount;
+        for (int row = 0; nulls != null && row < rowCount; row++) {
+            valueCount -= nulls[row] ? 1 : 0;
+        }
+        return valueCount;
+    }
+
+    private static boolean @Nullable [] findNulls(Vector[] arguments, int rowCount) {
+        if (arguments.length == 1 && !Vectors.canHaveNulls(arguments[0])) {
+            return null;
+        }
+        if (arguments.length == 1 && arguments[0] instanceof DictionaryVector vector) {
+            return ArrayGather.gatherNulls(vector.dictionary().nulls(), vector.ids(), rowCount);
+        }
+        FlatVector[] values = new FlatVector[arguments.length];
+        Arrays.setAll(values, index -> arguments[index].toFlat());
+        return Vectors.mergeNulls(values, rowCount);
+    }
+
+    private static void incrementCounts(long[] counts, int[] groupIds, boolean @Nullable [] nulls, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
-            counts[groupIds[row]]++;
+            counts[groupIds[row]] -= StrictAccumulator.getValueMask(nulls, row);
         }
     }
 

@@ -61,14 +61,36 @@ public final class ExactSumAccumulator extends StrictAccumulator {
     }
 
     @Override
+    boolean hasSingleGroupLoop() {
+        return true;
+    }
+
+    @Override
+    boolean readsNullMask(FlatVector argument) {
+        return Vectors.findLongs(argument) != null;
+    }
+
+    @Override
+    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
+        long[] values = Vectors.findLongs(arguments[0]);
+        if (values == null) {
+            int[] groupIds = new int[rowCount];
+            Arrays.fill(groupIds, group);
+            addWideValues(groupIds, (Int128Vector) arguments[0], null, rowCount);
+        } else {
+            addUngrouped(group, values, arguments[0].nulls(), rowCount);
+        }
+    }
+
+    @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
         long[] values = Vectors.findLongs(arguments[0]);
         if (values == null) {
             addWideValues(groupIds, (Int128Vector) arguments[0], null, rowCount);
         } else if (groupIds == null) {
-            addUngrouped(values, rowCount);
+            addToGroup(0, arguments, rowCount);
         } else {
-            addGrouped(groupIds, values, rowCount);
+            addGrouped(groupIds, values, arguments[0].nulls(), rowCount);
         }
     }
 
@@ -109,15 +131,16 @@ public final class ExactSumAccumulator extends StrictAccumulator {
         return new ObjectVector(averages, sums.nulls(), groupCount);
     }
 
-    private void addGrouped(int[] groupIds, long[] values, int rowCount) {
+    private void addGrouped(int[] groupIds, long[] values, boolean @Nullable [] nulls, int rowCount) {
         long[] state = sumsAndCounts;
         for (int row = 0; row < rowCount; row++) {
             int index = 2 * groupIds[row];
-            long value = values[row];
+            long mask = getValueMask(nulls, row);
+            long value = values[row] & mask;
             long oldSum = state[index];
             long sum = oldSum + value;
             state[index] = sum;
-            state[index + 1]++;
+            state[index + 1] -= mask;
             if (((oldSum ^ sum) & (value ^ sum)) < 0) {
                 addCarry(groupIds[row], Long.signum(value));
             }
@@ -125,16 +148,23 @@ public final class ExactSumAccumulator extends StrictAccumulator {
     }
 
     /** Sums the two halves of the values separately, which cannot overflow and compiles to SIMD instructions. */
-    private void addUngrouped(long[] values, int rowCount) {
+    private void addUngrouped(int group, long[] values, boolean @Nullable [] nulls, int rowCount) {
         long upperSum = 0;
         long lowerSum = 0;
         for (int row = 0; row < rowCount; row++) {
             upperSum += values[row] >> 32;
             lowerSum += values[row] & 0xFFFF_FFFFL;
         }
-        addWideValue(0, upperSum >> 32, upperSum << 32);
-        addWideValue(0, 0, lowerSum);
-        sumsAndCounts[1] += rowCount;
+        int valueCount = rowCount;
+        for (int row = 0; nulls != null && row < rowCount; row++) {
+            int nullMask = ~(int) getValueMask(nulls, row);
+            upperSum -= (values[row] >> 32) & nullMask;
+            lowerSum -= values[row] & 0xFFFF_FFFFL & nullMask;
+            valueCount += nullMask;
+        }
+        addWideValue(group, upperSum >> 32, upperSum << 32);
+        addWideValue(group, 0, lowerSum);
+        sumsAndCounts[2 * group + 1] += valueCount;
     }
 
     private void addWideValues(int @Nullable [] groupIds, Int128Vector values, long @Nullable [] counts, int rowCount) {

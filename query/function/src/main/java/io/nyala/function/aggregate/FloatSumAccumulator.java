@@ -10,12 +10,15 @@ import io.nyala.vector.TypeKind;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** sum and avg of real and double precision, computed in double precision. The state is the sum and the count. */
 public final class FloatSumAccumulator extends StrictAccumulator {
     /** Starting from 0 would turn a sum of negative zeros into 0. */
     private static final double NEUTRAL_SUM = -0.0;
+
+    private static final long BITS_OF_ONE = Double.doubleToRawLongBits(1);
 
     private final TypeKind resultKind;
     private final boolean isAverage;
@@ -47,22 +50,38 @@ public final class FloatSumAccumulator extends StrictAccumulator {
     }
 
     @Override
+    boolean hasSingleGroupLoop() {
+        return true;
+    }
+
+    @Override
+    boolean readsNullMask(FlatVector argument) {
+        return true;
+    }
+
+    @Override
+    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
+        double[] values = Vectors.getDoubles(arguments[0]);
+        boolean[] nulls = arguments[0].nulls();
+        double sum = sumValues(values, nulls, rowCount);
+        if (Double.isFinite(sum)) {
+            addValue(group, sum);
+        } else {
+            for (int row = 0; row < rowCount; row++) {
+                addValue(group, getAddend(values, nulls, row));
+            }
+        }
+        sumsAndCounts[2 * group + 1] += CountAccumulator.countValues(nulls, rowCount);
+    }
+
+    @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
         double[] values = Vectors.getDoubles(arguments[0]);
-        double[] state = sumsAndCounts;
-        if (groupIds == null) {
-            double sum = sumValues(values, rowCount);
-            if (Double.isFinite(sum)) {
-                addValue(0, sum);
-            } else {
-                Arrays.stream(values, 0, rowCount).forEach(value -> addValue(0, value));
-            }
-            state[1] += rowCount;
-            return;
-        }
+        boolean[] nulls = arguments[0].nulls();
+        int[] groups = Objects.requireNonNull(groupIds);
         for (int row = 0; row < rowCount; row++) {
-            addValue(groupIds[row], values[row]);
-            state[2 * groupIds[row] + 1]++;
+            addValue(groups[row], getAddend(values, nulls, row));
+            sumsAndCounts[2 * groups[row] + 1] += Double.longBitsToDouble(BITS_OF_ONE & getValueMask(nulls, row));
         }
     }
 
@@ -111,22 +130,31 @@ public final class FloatSumAccumulator extends StrictAccumulator {
                 : sum;
     }
 
+    /** Returns NEUTRAL_SUM for a NULL row, without a branch. */
+    private static double getAddend(double[] values, boolean @Nullable [] nulls, int row) {
+        if (nulls == null) {
+            return values[row];
+        }
+        long bits = Double.doubleToRawLongBits(values[row]);
+        return Double.longBitsToDouble(((bits ^ Long.MIN_VALUE) & getValueMask(nulls, row)) ^ Long.MIN_VALUE);
+    }
+
     /** Four independent sums hide the latency of the addition. A short input is summed in row order. */
-    private static double sumValues(double[] values, int rowCount) {
+    private static double sumValues(double[] values, boolean @Nullable [] nulls, int rowCount) {
         double first = NEUTRAL_SUM;
         double second = NEUTRAL_SUM;
         double third = NEUTRAL_SUM;
         double fourth = NEUTRAL_SUM;
         int row = 0;
         for (; row + 64 <= rowCount; row += 4) {
-            first += values[row];
-            second += values[row + 1];
-            third += values[row + 2];
-            fourth += values[row + 3];
+            first += getAddend(values, nulls, row);
+            second += getAddend(values, nulls, row + 1);
+            third += getAddend(values, nulls, row + 2);
+            fourth += getAddend(values, nulls, row + 3);
         }
         double sum = first + second + third + fourth;
         for (; row < rowCount; row++) {
-            sum += values[row];
+            sum += getAddend(values, nulls, row);
         }
         return sum;
     }

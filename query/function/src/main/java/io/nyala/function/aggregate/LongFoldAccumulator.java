@@ -56,20 +56,39 @@ public final class LongFoldAccumulator extends StrictAccumulator {
     }
 
     @Override
+    boolean hasSingleGroupLoop() {
+        return isExtreme();
+    }
+
+    @Override
+    boolean readsNullMask(FlatVector argument) {
+        return isExtreme();
+    }
+
+    @Override
+    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
+        boolean[] nulls = arguments[0].nulls();
+        long minimum = isDouble
+                ? findMinimumKey(Vectors.getDoubles(arguments[0]), nulls, rowCount)
+                : findMinimum(Vectors.getLongs(arguments[0]), nulls, complementMask, rowCount);
+        results[group] = Math.min(results[group], minimum);
+        hasValue[group] |= minimum != identity || CountAccumulator.countValues(nulls, rowCount) > 0;
+    }
+
+    @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
         long[] values =
                 isDouble ? convertToKeys(Vectors.getDoubles(arguments[0]), rowCount) : Vectors.getLongs(arguments[0]);
-        if (identity != Long.MAX_VALUE) {
+        if (!isExtreme()) {
             foldBits(groupIds, values, rowCount);
-        } else if (groupIds == null) {
-            results[0] = Math.min(results[0], findMinimum(values, complementMask, rowCount));
-            hasValue[0] = true;
-        } else {
-            for (int row = 0; row < rowCount; row++) {
-                int group = groupIds[row];
-                results[group] = Math.min(results[group], values[row] ^ complementMask);
-                hasValue[group] = true;
-            }
+            return;
+        }
+        boolean[] nulls = arguments[0].nulls();
+        for (int row = 0; row < rowCount; row++) {
+            int group = getGroup(groupIds, row);
+            long key = ((values[row] ^ complementMask ^ Long.MAX_VALUE) & getValueMask(nulls, row)) ^ Long.MAX_VALUE;
+            results[group] = Math.min(results[group], key);
+            hasValue[group] |= nulls == null || !nulls[row];
         }
     }
 
@@ -100,10 +119,33 @@ public final class LongFoldAccumulator extends StrictAccumulator {
         }
     }
 
-    private static long findMinimum(long[] values, long complementMask, int rowCount) {
+    private boolean isExtreme() {
+        return operation == Operation.MIN || operation == Operation.MAX;
+    }
+
+    private static long findMinimum(long[] values, boolean @Nullable [] nulls, long complementMask, int rowCount) {
+        long minimum = Long.MAX_VALUE;
+        if (nulls == null) {
+            for (int row = 0; row < rowCount; row++) {
+                minimum = Math.min(minimum, values[row] ^ complementMask);
+            }
+            return minimum;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if ((values[row] ^ complementMask) < minimum && !nulls[row]) {
+                minimum = values[row] ^ complementMask;
+            }
+        }
+        return minimum;
+    }
+
+    private long findMinimumKey(double[] values, boolean @Nullable [] nulls, int rowCount) {
         long minimum = Long.MAX_VALUE;
         for (int row = 0; row < rowCount; row++) {
-            minimum = Math.min(minimum, values[row] ^ complementMask);
+            long key = Floats.flipNegativeBits(Double.doubleToLongBits(values[row])) ^ complementMask;
+            if (key < minimum && (nulls == null || !nulls[row])) {
+                minimum = key;
+            }
         }
         return minimum;
     }

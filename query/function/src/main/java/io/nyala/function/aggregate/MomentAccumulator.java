@@ -78,26 +78,36 @@ public final class MomentAccumulator extends StrictAccumulator {
     }
 
     @Override
+    boolean hasSingleGroupLoop() {
+        return true;
+    }
+
+    /** Two passes give the moments of a long batch without a division per row. */
+    @Override
+    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
+        double[] moments = rowCount < MIN_SINGLE_GROUP_ROW_COUNT
+                ? null
+                : computeMoments(
+                        Vectors.getDoubles(arguments[arguments.length - 1]),
+                        Vectors.getDoubles(arguments[0]),
+                        rowCount);
+        if (moments != null && Arrays.stream(moments).allMatch(Double::isFinite) && moments[2] > 0 && moments[4] > 0) {
+            mergeMoments(width * group, moments);
+        } else {
+            int[] groupIds = new int[rowCount];
+            Arrays.fill(groupIds, group);
+            addValues(groupIds, arguments, rowCount);
+        }
+    }
+
+    @Override
     void mergeValues(int @Nullable [] groupIds, FlatVector[] states, int rowCount) {
         double[] other = new double[width];
         for (int row = 0; row < rowCount; row++) {
-            int base = width * getGroup(groupIds, row);
             for (int field = 0; field < width; field++) {
                 other[field] = Vectors.getDoubles(states[field])[row];
             }
-            if (state[base] > 0 && other[0] > 0) {
-                double weight = state[base] * other[0] / (state[base] + other[0]);
-                double distanceX = state[base + 1] / state[base] - other[1] / other[0];
-                other[2] += distanceX * distanceX * weight;
-                if (width > 3) {
-                    double distanceY = state[base + 3] / state[base] - other[3] / other[0];
-                    other[4] += distanceY * distanceY * weight;
-                    other[5] += distanceX * distanceY * weight;
-                }
-            }
-            for (int field = 0; field < width; field++) {
-                state[base + field] += other[field];
-            }
+            mergeMoments(width * getGroup(groupIds, row), other);
         }
     }
 
@@ -131,5 +141,45 @@ public final class MomentAccumulator extends StrictAccumulator {
                                     new Moments(fields[0], fields[1], fields[2], fields[3], fields[4], fields[5])));
         }
         return results.build();
+    }
+
+    /** Returns the fields of Moments. The sums are relative to the first row, so equal values have no deviation. */
+    private static double[] computeMoments(double[] xs, double[] ys, int rowCount) {
+        double offsetSumX = 0;
+        double offsetSumY = 0;
+        for (int row = 0; row < rowCount; row++) {
+            offsetSumX += xs[row] - xs[0];
+            offsetSumY += ys[row] - ys[0];
+        }
+        double meanX = xs[0] + offsetSumX / rowCount;
+        double meanY = ys[0] + offsetSumY / rowCount;
+        double xx = 0;
+        double yy = 0;
+        double xy = 0;
+        for (int row = 0; row < rowCount; row++) {
+            double deviationX = xs[row] - meanX;
+            double deviationY = ys[row] - meanY;
+            xx += deviationX * deviationX;
+            yy += deviationY * deviationY;
+            xy += deviationX * deviationY;
+        }
+        return new double[] {rowCount, xs[0] * rowCount + offsetSumX, xx, ys[0] * rowCount + offsetSumY, yy, xy};
+    }
+
+    /** Merges other, which it modifies, into the state at index base. */
+    private void mergeMoments(int base, double[] other) {
+        if (state[base] > 0 && other[0] > 0) {
+            double weight = state[base] * other[0] / (state[base] + other[0]);
+            double distanceX = state[base + 1] / state[base] - other[1] / other[0];
+            other[2] += distanceX * distanceX * weight;
+            if (width > 3) {
+                double distanceY = state[base + 3] / state[base] - other[3] / other[0];
+                other[4] += distanceY * distanceY * weight;
+                other[5] += distanceX * distanceY * weight;
+            }
+        }
+        for (int field = 0; field < width; field++) {
+            state[base + field] += other[field];
+        }
     }
 }

@@ -6,14 +6,17 @@ import io.nyala.vector.ArrayGather;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An accumulator that ignores rows with a NULL argument, and states with a NULL column. It removes those rows first,
- * so that the loops of subclasses need no NULL checks.
+ * unless the subclass reads the null mask itself.
  */
 abstract class StrictAccumulator implements Accumulator {
+    static final int MIN_SINGLE_GROUP_ROW_COUNT = 256;
+
     private int capacity;
 
     @Override
@@ -44,6 +47,35 @@ abstract class StrictAccumulator implements Accumulator {
     abstract void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount);
 
     abstract Vector buildResults(int firstGroup, int groupCount);
+
+    /** If true, addToGroup gets the rows of a batch that has one group, and addValues those of other batches. */
+    boolean hasSingleGroupLoop() {
+        return false;
+    }
+
+    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
+        throw new UnsupportedOperationException("hasSingleGroupLoop is false");
+    }
+
+    /** If true, addValues and addToGroup get argument, the only one, with its NULL rows. */
+    boolean readsNullMask(FlatVector argument) {
+        return false;
+    }
+
+    /** Returns -1 for a row that is not NULL, and 0 for one that is. */
+    static long getValueMask(boolean @Nullable [] nulls, int row) {
+        return nulls == null ? -1 : (nulls[row] ? 1 : 0) - 1;
+    }
+
+    /** Returns the group of all rows, or -1 if there are several, or too few rows to be worth another loop. */
+    static int findOnlyGroup(int @Nullable [] groupIds, int rowCount) {
+        if (groupIds == null) {
+            return 0;
+        }
+        return rowCount >= MIN_SINGLE_GROUP_ROW_COUNT && Arrays.equals(groupIds, 0, rowCount - 1, groupIds, 1, rowCount)
+                ? groupIds[0]
+                : -1;
+    }
 
     /** By default, a state is a result, and merging it is adding it. */
     void mergeValues(int @Nullable [] groupIds, FlatVector[] states, int rowCount) {
@@ -77,19 +109,22 @@ abstract class StrictAccumulator implements Accumulator {
         for (int index = 0; index < values.length; index++) {
             values[index] = vectors[index].toFlat();
         }
-        int[] groups = groupIds;
+        int onlyGroup = areStates || !hasSingleGroupLoop() ? -1 : findOnlyGroup(groupIds, rowCount);
+        int[] groups = onlyGroup < 0 ? groupIds : null;
         int valueCount = rowCount;
         boolean[] nulls = Vectors.mergeNulls(values, rowCount);
-        if (nulls != null) {
+        if (nulls != null && (areStates || !readsNullMask(values[0]))) {
             int[] rows = new int[rowCount];
             valueCount = Vectors.selectByMask(nulls, false, RowRanges.getSequence(rowCount), rowCount, rows);
-            groups = groupIds == null ? null : ArrayGather.gatherInts(groupIds, rows, valueCount);
+            groups = groups == null ? null : ArrayGather.gatherInts(groups, rows, valueCount);
             for (int index = 0; index < values.length; index++) {
                 values[index] = values[index].withNulls(null).gatherRows(rows, valueCount);
             }
         }
         if (valueCount > 0 && areStates) {
             mergeValues(groups, values, valueCount);
+        } else if (valueCount > 0 && onlyGroup >= 0) {
+            addToGroup(onlyGroup, values, valueCount);
         } else if (valueCount > 0) {
             addValues(groups, values, valueCount);
         }

@@ -14,9 +14,15 @@ public final class StringKernels {
     public static LongVector countCharacters(FlatVector[] arguments, int rowCount) {
         BytesVector input = (BytesVector) arguments[0];
         long[] result = new long[rowCount];
+        int denseEnd = findDenseEnd(input, rowCount);
+        int asciiEnd = -1;
         for (int row = 0; row < rowCount; row++) {
-            result[row] =
-                    Utf8.countCharacters(input.data(), input.starts()[row], input.starts()[row] + input.lengths()[row]);
+            int start = input.starts()[row];
+            int end = start + input.lengths()[row];
+            if (start > asciiEnd && denseEnd >= 0) {
+                asciiEnd = Utf8.skipAsciiWords(input.data(), start, denseEnd);
+            }
+            result[row] = end <= asciiEnd ? end - start : Utf8.countCharacters(input.data(), start, end);
         }
         return new LongVector(result, input.nulls(), rowCount);
     }
@@ -169,5 +175,23 @@ public final class StringKernels {
             output.finishRow();
         }
         return output.buildVector(nulls);
+    }
+
+    /**
+     * Returns the end of the last value if the values are in ascending order in their array and fill most of that range,
+     * as those of a Parquet page do, and otherwise -1. One pass over such a range has no branch per row.
+     */
+    public static int findDenseEnd(BytesVector input, int rowCount) {
+        int[] starts = input.starts();
+        int[] lengths = input.lengths();
+        int end = 0;
+        int signs = 0;
+        long byteCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            signs |= starts[row] - end;
+            end = starts[row] + lengths[row];
+            byteCount += lengths[row];
+        }
+        return rowCount > 1 && signs >= 0 && end - starts[0] <= byteCount + byteCount / 2 + 8L * rowCount ? end : -1;
     }
 }

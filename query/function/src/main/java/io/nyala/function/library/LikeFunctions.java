@@ -11,8 +11,10 @@ import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.kernel.StringKernels;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.LikePattern;
+import io.nyala.function.text.Utf8;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
@@ -89,9 +91,19 @@ final class LikeFunctions {
 
     private static LongVector matchRows(BytesVector input, LikePattern pattern, int rowCount) {
         long[] result = new long[rowCount];
+        byte[] needle = pattern.getSearchedBytes();
+        int denseEnd = needle.length < 2 ? -1 : StringKernels.findDenseEnd(input, rowCount);
+        // No occurrence of needle starts between the current row's start and this index.
+        int candidate = Integer.MIN_VALUE;
         for (int row = 0; row < rowCount; row++) {
             int start = input.starts()[row];
-            result[row] = pattern.matchesRange(input.data(), start, start + input.lengths()[row]) ? 1 : 0;
+            int end = start + input.lengths()[row];
+            if (start > candidate && denseEnd >= 0) {
+                candidate = Utf8.skipMismatches(input.data(), start, denseEnd, needle);
+            }
+            if (candidate <= end - needle.length) {
+                result[row] = pattern.matchesRange(input.data(), start, end) ? 1 : 0;
+            }
         }
         return new LongVector(result, input.nulls(), rowCount);
     }

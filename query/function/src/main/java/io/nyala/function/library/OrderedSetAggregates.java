@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.common.NyalaException;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.aggregate.CollectingAccumulator.Definition;
+import io.nyala.function.aggregate.RankSelector;
 import io.nyala.function.cast.CommonTypes;
 import io.nyala.function.cast.Padding;
 import io.nyala.function.datetime.Intervals;
 import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.function.kernel.Vectors;
+import io.nyala.function.number.Floats;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.Utf8;
 import io.nyala.vector.BytesVector;
@@ -24,7 +26,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntHash;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -122,19 +123,32 @@ final class OrderedSetAggregates {
 
     /** values is a private copy, so primitives are sorted in their array. */
     private static SortedValues sortValues(FlatVector values, DataType type, List<Object> parameters) {
-        FlatVector sortedValues = values;
         long[] longs = Vectors.findLongs(values);
         if (longs != null) {
-            Arrays.sort(longs);
-        } else if (values instanceof DoubleVector doubles) {
-            Arrays.sort(doubles.values());
-        } else {
-            int[] rows = IntStream.range(0, values.size()).toArray();
-            FlatVector keys = Padding.removeVectorPadding(values, type);
-            IntArrays.mergeSort(rows, (left, right) -> ComparisonKernels.compareRows(keys, left, keys, right));
-            sortedValues = values.gatherRows(rows, rows.length);
+            RankSelector selector = new RankSelector(longs);
+            return new SortedValues(
+                    type,
+                    values.size(),
+                    rank -> requireNonNull(Vectors.wrapLongs(type, new long[] {selector.selectValue(rank)}, null, 1)
+                            .getValue(type, 0)),
+                    parameters);
         }
-        FlatVector ascendingValues = sortedValues;
+        if (values instanceof DoubleVector doubles) {
+            long[] sortKeys = new long[values.size()];
+            for (int row = 0; row < sortKeys.length; row++) {
+                sortKeys[row] = Floats.flipNegativeBits(Double.doubleToLongBits(doubles.values()[row]));
+            }
+            RankSelector selector = new RankSelector(sortKeys);
+            return new SortedValues(
+                    type,
+                    values.size(),
+                    rank -> Double.longBitsToDouble(Floats.flipNegativeBits(selector.selectValue(rank))),
+                    parameters);
+        }
+        int[] rows = IntStream.range(0, values.size()).toArray();
+        FlatVector keys = Padding.removeVectorPadding(values, type);
+        IntArrays.mergeSort(rows, (left, right) -> Values.compareRows(keys, left, keys, right));
+        FlatVector ascendingValues = values.gatherRows(rows, rows.length);
         return new SortedValues(
                 type, values.size(), rank -> requireNonNull(ascendingValues.getValue(type, rank)), parameters);
     }

@@ -88,16 +88,25 @@ final class Dfa {
         boolean hasLookarounds = !subject.lookaroundOffsets.isEmpty();
         int state = automaton.getStartState(subject.getCharacter(from, !isReversed));
         int[] transitions = automaton.getAsciiTransitions();
+        boolean skipsMatches = mode == Mode.LAST && ends == null;
         int matchEnd = NO_MATCH;
         int position = from;
         int pause = findPause(position, limit);
         while (true) {
-            int character = position == pause || hasLookarounds ? -1 : data[position + byteOffset];
-            int transition = character < 0 ? UNKNOWN : transitions[state + character];
-            if ((transition & FLAGS) == 0) {
-                state = transition;
-                position += direction;
-                continue;
+            int transition = UNKNOWN;
+            for (int character;
+                    position != pause && !hasLookarounds && (character = data[position + byteOffset]) >= 0;
+                    position += direction) {
+                int candidate = transitions[state + character];
+                if (candidate == state || (candidate == (state | MATCH) && skipsMatches)) {
+                    position = findLastRepetition(transitions, state, candidate, position, pause);
+                    matchEnd = candidate == state ? matchEnd : position;
+                } else if ((candidate & FLAGS) == 0) {
+                    state = candidate;
+                } else {
+                    transition = candidate;
+                    break;
+                }
             }
             int nextPosition = position + direction;
             if (transition == UNKNOWN) {
@@ -125,6 +134,21 @@ final class Dfa {
             state = transition & ~FLAGS;
             position = nextPosition;
         }
+    }
+
+    /**
+     * Returns the last of the consecutive positions from first at which state has loopTransition. No lookup depends on the
+     * previous one, so they overlap.
+     */
+    private int findLastRepetition(int[] transitions, int state, int loopTransition, int first, int pause) {
+        byte[] data = subject.data;
+        int direction = isReversed ? -1 : 1;
+        int byteOffset = isReversed ? -1 : 0;
+        int index = first + direction + byteOffset;
+        while (index != pause + byteOffset && data[index] >= 0 && transitions[state + data[index]] == loopTransition) {
+            index += direction;
+        }
+        return index - byteOffset - direction;
     }
 
     /** Returns the transition on the character at position. It may lead into a new table, which replaces a full one. */

@@ -12,8 +12,8 @@ import java.util.List;
 
 /**
  * Assigns the capturing groups within a match by PostgreSQL's rules: from left to right, each part takes its preferred
- * length among those that let the remaining parts match. A backward scan finds where the remaining parts can start, so
- * no choice is ever undone.
+ * length among those that let the remaining parts match. One forward scan usually confirms the preferred lengths. Otherwise a
+ * backward scan finds where the remaining parts can start, so no choice is ever undone.
  */
 final class GroupFinder {
     /** Assigns the groups of one node, which is known to match the range. */
@@ -94,14 +94,33 @@ final class GroupFinder {
             splits[index] = new Split(parts.get(index), new Sequence(parts.subList(index + 1, parts.size())));
             assignments[index] = index < skippedCount ? (_, _) -> {} : compileNode(parts.get(index));
         }
+        int[] preferredEnds = new int[Math.min(partCount, parts.size() - 1)];
+        Dfa remainder = new Dfa(new Sequence(parts.subList(preferredEnds.length, parts.size())), false, subject);
         return (start, end) -> {
+            boolean hasPreferredEnds = findPreferredEnds(splits, remainder, start, end, preferredEnds);
             int partStart = start;
             for (int index = 0; index < splits.length; index++) {
-                int partEnd = index == parts.size() - 1 ? end : splits[index].findBoundary(partStart, end);
+                int partEnd = index == parts.size() - 1
+                        ? end
+                        : hasPreferredEnds ? preferredEnds[index] : splits[index].findBoundary(partStart, end);
                 assignments[index].assignGroups(partStart, partEnd);
                 partStart = partEnd;
             }
         };
+    }
+
+    /** Gives each part its preferred length regardless of the later ones, and returns whether remainder then matches. */
+    private static boolean findPreferredEnds(Split[] splits, Dfa remainder, int start, int end, int[] partEnds) {
+        int position = start;
+        for (int index = 0; index < partEnds.length && position != Dfa.NO_MATCH; index++) {
+            Dfa head = splits[index].head;
+            head.forgetScans();
+            position = splits[index].prefersShortest
+                    ? head.findShortest(position, end, null)
+                    : head.findLongest(position, end, null);
+            partEnds[index] = position;
+        }
+        return position != Dfa.NO_MATCH && matchesRange(remainder, position, end);
     }
 
     /** Divides a range into iterations that are not empty. Only the last one assigns groups. */

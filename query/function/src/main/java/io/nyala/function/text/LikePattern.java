@@ -44,6 +44,17 @@ public final class LikePattern {
         segments = parsedSegments.toArray(new Segment[0]);
     }
 
+    /** Returns the longest text that a match must be searched for, or no bytes if there is none or the pattern has a prefix. */
+    public byte[] getSearchedBytes() {
+        byte[] longest = new byte[0];
+        for (int index = 1; index < segments.length - 1 && segments[0].bytes.length == 0; index++) {
+            if (!segments[index].hasWildcard && segments[index].bytes.length > longest.length) {
+                longest = segments[index].bytes;
+            }
+        }
+        return longest;
+    }
+
     public boolean matchesRange(byte[] data, int start, int end) {
         int index = matchSegment(segments[0], data, start, end);
         if (segments.length == 1) {

@@ -26,6 +26,41 @@ public final class Utf8 {
         return end - start - continuationCount;
     }
 
+    /** Returns an index up to which the bytes from start are ASCII. It may be up to 15 bytes before the first other one. */
+    public static int skipAsciiWords(byte[] data, int start, int end) {
+        int index = start;
+        while (index < end - 15
+                && (((long) WORDS.get(data, index) | (long) WORDS.get(data, index + 8)) & HIGH_BITS) == 0) {
+            index += 16;
+        }
+        EvaluationBudget.checkCancellation(index - start);
+        return index;
+    }
+
+    /**
+     * Returns an index before which needle, which is not empty, starts nowhere from start. The search compares three of its
+     * bytes, and leaves the last positions before end to the caller.
+     */
+    public static int skipMismatches(byte[] data, int start, int end, byte[] needle) {
+        int middle = needle.length / 2;
+        int last = needle.length - 1;
+        long firstBytes = LOW_BITS * (needle[0] & 0xFF);
+        long middleBytes = LOW_BITS * (needle[middle] & 0xFF);
+        long lastBytes = LOW_BITS * (needle[last] & 0xFF);
+        int index = start;
+        for (int limit = end - last - 7; index < limit; index += Long.BYTES) {
+            long differences = ((long) WORDS.get(data, index) ^ firstBytes)
+                    | ((long) WORDS.get(data, index + middle) ^ middleBytes)
+                    | ((long) WORDS.get(data, index + last) ^ lastBytes);
+            long zeros = (differences - LOW_BITS) & ~differences & HIGH_BITS;
+            if (zeros != 0) {
+                return index + (Long.numberOfTrailingZeros(zeros) >>> 3);
+            }
+        }
+        EvaluationBudget.checkCancellation(index - start);
+        return index;
+    }
+
     /** Returns the index that follows characterCount characters from start, or end if there are fewer. */
     public static int skipCharacters(byte[] data, int start, int end, long characterCount) {
         EvaluationBudget.checkCancellation(end - start);
