@@ -20,11 +20,13 @@ import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.DataType;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How a key query summarizes one column, and which condition on a scan's column follows from its rows. */
 sealed interface KeyCondition {
-    /** Returns the key query over values, which emits exactly one column. */
+    /** Returns the key query over values, which emits exactly the summarized columns. */
     PlanNode createQuery(PlanNode values, ColumnAllocator allocator);
 
     /** @param type the type of the summarized column */
@@ -86,11 +88,11 @@ sealed interface KeyCondition {
         }
     }
 
-    /** The target does not sort after the last of the first rowCount values in the order of key. */
-    record Threshold(SortKey key, long rowCount) implements KeyCondition {
+    /** The row does not sort after the last of the first rowCount rows. The target is the column of the first key. */
+    record Threshold(List<SortKey> keys, long rowCount) implements KeyCondition {
         @Override
         public PlanNode createQuery(PlanNode values, ColumnAllocator allocator) {
-            return new TopN(values, List.of(key), rowCount);
+            return new TopN(values, keys, rowCount);
         }
 
         @Override
@@ -98,15 +100,38 @@ sealed interface KeyCondition {
             if (rows.isEmpty()) {
                 return Literal.FALSE;
             }
-            Object last = rows.getLast().getFirst();
+            List<Object> lastRow = rows.getLast();
+            // Unless the first row has a NULL, no row that sorts before the last has one.
+            List<Expression> conjuncts = new ArrayList<>(List.of(createBound(
+                    keys.getFirst(), lastRow.getFirst(), rows.getFirst().getFirst() == null)));
+            List<Expression> differences = new ArrayList<>();
+            for (int index = 1; index < keys.size(); index++) {
+                Column previous = keys.get(index - 1).column();
+                Object previousValue = lastRow.get(index - 1);
+                differences.add(
+                        previousValue == null
+                                ? new Expression.Not(new Expression.IsNull(previous))
+                                : new Comparison(
+                                        ComparisonOperator.DISTINCT,
+                                        previous,
+                                        new Literal(previousValue, previous.type())));
+                Expression bound = createBound(
+                        keys.get(index), lastRow.get(index), keys.get(index).isNullsFirst());
+                conjuncts.add(new Or(Plans.concatenate(differences, List.of(bound))));
+            }
+            return combineConjuncts(conjuncts);
+        }
+
+        private static Expression createBound(SortKey key, @Nullable Object last, boolean acceptsNull) {
+            Expression isNull = new Expression.IsNull(key.column());
             if (last == null) {
-                return key.isNullsFirst() ? new Expression.IsNull(target) : Literal.TRUE;
+                return key.isNullsFirst() ? isNull : Literal.TRUE;
             }
             Expression bound = new Comparison(
                     key.isDescending() ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL,
-                    target,
-                    new Literal(last, type));
-            return rows.getFirst().getFirst() == null ? new Or(List.of(bound, new Expression.IsNull(target))) : bound;
+                    key.column(),
+                    new Literal(last, key.column().type()));
+            return acceptsNull ? new Or(List.of(bound, isNull)) : bound;
         }
     }
 }

@@ -21,6 +21,7 @@ import io.nyala.optimizer.keyquery.KeyCondition.Membership;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.PruneColumns;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
@@ -188,22 +189,35 @@ public final class KeyQueryPlanner {
         if (!(input instanceof TableScan scan) || topN.keys().isEmpty() || topN.rowCount() == 0) {
             return;
         }
-        SortKey key = topN.keys().getFirst();
-        if (!scan.outputs().contains(key.column())
-                || !isSupportedType(key.column().type())
-                || !isRepeatable(scan)) {
+        Estimate rows = state.estimator().estimateNode(scan);
+        // Later keys are read only while too many rows tie in the earlier ones.
+        List<SortKey> keys = new ArrayList<>();
+        double valueCount = 1;
+        boolean isSelective = false;
+        for (SortKey key : topN.keys()) {
+            if (!scan.outputs().contains(key.column())
+                    || !isSupportedType(key.column().type())
+                    || NodeExpressions.getSortColumns(keys).contains(key.column())
+                    || !context.acceptsRewrite(!isSelective)) {
+                break;
+            }
+            keys.add(key);
+            valueCount *= rows.columns().getDomainSize(key.column());
+            isSelective = valueCount * topN.rowCount() >= rows.rowCount();
+        }
+        if (keys.isEmpty() || !isRepeatable(scan)) {
             return;
         }
-        PlanNode narrowScan = PruneColumns.pruneTree(Plans.selectColumns(scan, List.of(key.column())));
+        SortKey key = keys.getFirst();
+        PlanNode narrowScan = PruneColumns.pruneTree(Plans.selectColumns(scan, NodeExpressions.getSortColumns(keys)));
         double scanNanos = state.planCost().estimatePlan(scan);
-        Estimate rows = state.estimator().estimateNode(scan);
         if (context.acceptsRewrite(scanNanos >= MIN_TOP_WIDTH_RATIO * (QUERY_NANOS + estimateCost(narrowScan))
                 && state.pruner().pruneScan(scan).getRowCount() >= MIN_ROWS_PER_TOP_ROW * topN.rowCount()
-                && rows.columns().getDomainSize(key.column()) >= MIN_VALUES_PER_TOP_ROW * topN.rowCount())) {
+                && valueCount >= MIN_VALUES_PER_TOP_ROW * topN.rowCount())) {
             candidates.add(new Candidate(
                     narrowScan,
                     key.column(),
-                    new KeyCondition.Threshold(key, topN.rowCount()),
+                    new KeyCondition.Threshold(keys, topN.rowCount()),
                     List.of(new FilterTarget(scan, key.column(), false)),
                     scanNanos));
         }
@@ -228,8 +242,9 @@ public final class KeyQueryPlanner {
     private PlannedQuery createQuery(Candidate candidate) {
         Map<Column, Expression> assignments = new LinkedHashMap<>();
         Column value = Plans.assignColumn(candidate.value, assignments, state.getAllocator());
-        PlanNode values =
-                PruneColumns.pruneTree(new Project(candidate.source, List.of(value), List.of(candidate.value)));
+        PlanNode values = candidate.condition instanceof KeyCondition.Threshold
+                ? candidate.source
+                : PruneColumns.pruneTree(new Project(candidate.source, List.of(value), List.of(candidate.value)));
         return new Fragmenter(state).createFragments(candidate.condition.createQuery(values, state.getAllocator()));
     }
 

@@ -1,17 +1,22 @@
 package io.nyala.optimizer.rule;
 
+import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
-/** Removes each grouping key that the conditions below the aggregate equate with a constant or with another key. */
+/** Removes each grouping key that is computed from other keys, or that a condition equates with a constant or another key. */
 public final class RemoveRedundantKeys implements OptimizerRule {
 
     @Override
@@ -24,6 +29,41 @@ public final class RemoveRedundantKeys implements OptimizerRule {
     }
 
     private static PlanNode removeKeys(Aggregate aggregate) {
+        PlanNode result = removeComputedKeys(aggregate);
+        return result instanceof PlanNode.Project project
+                ? PlanTraversal.replaceInput(project, removeEqualKeys((Aggregate) project.input()))
+                : removeEqualKeys(aggregate);
+    }
+
+    /** Computes a key once per group if its expression reads only columns that are keys themselves. */
+    private static PlanNode removeComputedKeys(Aggregate aggregate) {
+        if (!(aggregate.input() instanceof PlanNode.Project project)) {
+            return aggregate;
+        }
+        Map<Column, Expression> values = Plans.getAssignments(project);
+        Map<Column, Column> keysBySource = new HashMap<>();
+        for (Column key : aggregate.keys()) {
+            if (values.get(key) instanceof Column source && Predicates.hasExactEquality(key.type())) {
+                keysBySource.putIfAbsent(source, key);
+            }
+        }
+        Map<Column, Expression> assignments = Plans.createPassThrough(aggregate.getOutputColumns());
+        List<Column> keys = new ArrayList<>();
+        for (Column key : aggregate.keys()) {
+            Expression value = Objects.requireNonNull(values.get(key));
+            if (value instanceof Column
+                    || !Predicates.usesOnly(value, keysBySource.keySet())
+                    || Predicates.needsGuard(value)
+                    || FunctionRegistry.isVolatile(value)) {
+                keys.add(key);
+            } else {
+                assignments.put(key, Expressions.replaceColumns(value, keysBySource));
+            }
+        }
+        return keys.isEmpty() ? aggregate : replaceKeys(aggregate, keys, assignments);
+    }
+
+    private static PlanNode removeEqualKeys(Aggregate aggregate) {
         RowFacts facts = new RowFacts();
         facts.addPlan(aggregate.input());
         Map<Column, Expression> assignments = Plans.createPassThrough(aggregate.getOutputColumns());
@@ -38,6 +78,10 @@ public final class RemoveRedundantKeys implements OptimizerRule {
                 assignments.put(key, substitute);
             }
         }
+        return replaceKeys(aggregate, keys, assignments);
+    }
+
+    private static PlanNode replaceKeys(Aggregate aggregate, List<Column> keys, Map<Column, Expression> assignments) {
         return keys.size() == aggregate.keys().size()
                 ? aggregate
                 : Plans.createProject(
