@@ -28,7 +28,7 @@ import java.util.function.IntFunction;
 
 /** Places the fragments of one attempt on workers. It does no I/O. */
 public final class FragmentScheduler {
-    private static final int LARGE_CLUSTER_WORKER_COUNT = 16;
+
     private static final int MAX_HOT_SCAN_FILE_COUNT = 40;
     private static final double RECEIVED_BYTE_NANOS = 4;
     private static final double ROUTED_ROW_NANOS = 20;
@@ -211,7 +211,7 @@ public final class FragmentScheduler {
     }
 
     private boolean isLargeCluster() {
-        return input.view().getAvailableWorkers().size() >= LARGE_CLUSTER_WORKER_COUNT;
+        return input.view().getAvailableWorkers().size() >= ReplicaChooser.LARGE_CLUSTER_WORKER_COUNT;
     }
 
     /**

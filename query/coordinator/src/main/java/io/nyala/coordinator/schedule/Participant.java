@@ -22,6 +22,8 @@ public final class Participant {
     double replaceableWorkNanos;
     /** How many times longer than on an idle worker the work is expected to take. */
     double slowdown;
+    /** The part of slowdown that comes from the reported load. */
+    double loadSlowdown;
     /** The cost of adding this worker to the attempt; 0 once it is added. */
     double openingNanos;
 

@@ -22,6 +22,7 @@ final class ReplicaChooser {
     /** The load at which a worker counts as half as fast. A slow machine shows as a higher load for the same work. */
     private static final double HALF_SPEED_LOAD = 25;
 
+    private static final int SATURATED_LOAD = 100;
     private static final double MAX_LOAD_PENALTY = 500;
     private static final double SLOW_PENALTY = 1e4;
     private static final double AVOIDED_PENALTY = 1e7;
@@ -32,6 +33,12 @@ final class ReplicaChooser {
     private static final double UNUSED_WORKER_PENALTY = 20;
     private static final double RECEIVER_SPEED_EXPONENT = 3;
     private static final double JITTER = 0.2;
+
+    /** From this many workers on, their measured speeds differ, and one query's work is a small part of any load. */
+    static final int LARGE_CLUSTER_WORKER_COUNT = 16;
+    /** A query with this much work per worker occupies a whole small cluster. */
+    private static final double MIN_OCCUPYING_NANOS = 2e6;
+
     private static final double MAX_HOLDER_SLOWDOWN = 10;
     /** The share of one worker's time that each replica or cached copy of a file should have to give to it. */
     private static final double SHARE_PER_COPY = 0.015;
@@ -48,9 +55,14 @@ final class ReplicaChooser {
     private final Map<String, Participant> candidatesByName = new HashMap<>();
     private final Map<Integer, List<Participant>> candidatesByReplicaSetId = new HashMap<>();
     private final List<Participant> participants = new ArrayList<>();
+    private final double occupyingWorkNanos;
+    private double assignedWorkNanos;
 
     ReplicaChooser(SchedulingInput input) {
         this.input = input;
+        int workerCount = input.view().getWorkers().size();
+        occupyingWorkNanos =
+                workerCount < LARGE_CLUSTER_WORKER_COUNT ? workerCount * MIN_OCCUPYING_NANOS : Double.POSITIVE_INFINITY;
         useWorker(getCandidate(input.localWorker()));
     }
 
@@ -104,6 +116,7 @@ final class ReplicaChooser {
     void addWork(Participant node, double workNanos) {
         useWorker(node);
         node.workNanos += workNanos;
+        assignedWorkNanos += workNanos;
     }
 
     /** Returns the workers that may supply a copy of file, best first. */
@@ -135,9 +148,14 @@ final class ReplicaChooser {
         return chosen.isEmpty() ? List.of(participants.getFirst()) : chosen;
     }
 
-    private static double estimateFinish(Participant candidate, double workNanos) {
+    /**
+     * Once a query occupies the cluster, loads up to saturation are ignored. They mostly show how the previous large query
+     * was divided, and dividing this one in the opposite way would leave workers idle.
+     */
+    private double estimateFinish(Participant candidate, double workNanos) {
+        boolean ignoresLoad = assignedWorkNanos >= occupyingWorkNanos && candidate.worker.load() <= SATURATED_LOAD;
         return (candidate.workNanos + candidate.receivingNanos + workNanos + candidate.openingNanos)
-                * candidate.slowdown;
+                * (ignoresLoad ? candidate.slowdown / candidate.loadSlowdown : candidate.slowdown);
     }
 
     /**
@@ -202,8 +220,9 @@ final class ReplicaChooser {
             candidate.openingNanos =
                     input.nodeOpeningNanos() + input.history().latencies().getLatencyNanos(name);
             // Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike.
-            candidate.slowdown = Math.min(1 + worker.load() / HALF_SPEED_LOAD, MAX_LOAD_PENALTY)
-                    * (1 + JITTER * input.random().nextDouble())
+            candidate.loadSlowdown = Math.min(1 + worker.load() / HALF_SPEED_LOAD, MAX_LOAD_PENALTY)
+                    * (1 + JITTER * input.random().nextDouble());
+            candidate.slowdown = candidate.loadSlowdown
                     * input.view().getSlowness(name)
                     * input.history().returningWorkers().getPenalty(name)
                     * getPenalty(worker);
