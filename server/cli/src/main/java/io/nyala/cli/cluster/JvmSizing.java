@@ -3,6 +3,7 @@ package io.nyala.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import io.nyala.daemon.config.NodeRole;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -30,6 +31,9 @@ record JvmSizing(int processorCount, long memoryBytes) {
 
     /** A full collection of a larger heap can pause a worker until it is declared dead. See journal/memory-budget.md. */
     private static final long MAX_STOP_THE_WORLD_HEAP_BYTES = 4L << 30;
+
+    /** From this size on, a worker's heap is tuned for speed instead of a small footprint. */
+    private static final long MIN_THROUGHPUT_HEAP_BYTES = 2L << 30;
 
     static JvmSizing forThisMachine() {
         return new JvmSizing(
@@ -60,7 +64,7 @@ record JvmSizing(int processorCount, long memoryBytes) {
                 role == NodeRole.WORKER && nodeProcessorCount > 1 ? heapBytes / 4 : Math.min(heapBytes, 64 * MIB);
         // Every worker compiles the same methods, so in a dense cluster C2 costs more processor time than it saves.
         int compilerLevel = role == NodeRole.WORKER && isDense ? 1 : 4;
-        return List.of(
+        List<String> options = new ArrayList<>(List.of(
                 "-XX:ActiveProcessorCount=" + nodeProcessorCount,
                 chooseCollector(heapBytes, nodeProcessorCount),
                 "-Xmx" + heapBytes / MIB + "m",
@@ -68,7 +72,15 @@ record JvmSizing(int processorCount, long memoryBytes) {
                 "-XX:MaxDirectMemorySize=" + Math.max(heapBytes / 2, 256 * MIB) / MIB + "m",
                 "-XX:ReservedCodeCacheSize=" + (heapBytes < 1024 * MIB ? 96 : 240) + "m",
                 "-XX:TieredStopAtLevel=" + compilerLevel,
-                "-Djdk.virtualThreadScheduler.maxPoolSize=" + (nodeProcessorCount + SPARE_CARRIER_COUNT));
+                "-Djdk.virtualThreadScheduler.maxPoolSize=" + (nodeProcessorCount + SPARE_CARRIER_COUNT)));
+        if (role == NodeRole.WORKER && nodeProcessorCount > 1 && heapBytes >= MIN_THROUGHPUT_HEAP_BYTES) {
+            // A parallel full collection would release the old generation, and the next query would touch it again.
+            options.add("-XX:-UseAdaptiveGenerationSizePolicyAtMajorCollection");
+            if (System.getProperty("os.name").equals("Linux")) {
+                options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off:stderr"));
+            }
+        }
+        return options;
     }
 
     private static String chooseCollector(long heapBytes, int nodeProcessorCount) {
