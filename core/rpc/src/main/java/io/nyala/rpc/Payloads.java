@@ -16,6 +16,9 @@ import java.util.Optional;
 
 /** Conversions between Protocol Buffers values and payload buffers. */
 public final class Payloads {
+    /** A larger payload is mostly byte strings, which the parser copies anyway. A smaller one parses faster from an array. */
+    private static final int MIN_UNCOPIED_BYTES = 16 * 1024;
+
     private Payloads() {}
 
     public static ByteBuf encode(MessageLite message) {
@@ -34,7 +37,9 @@ public final class Payloads {
 
     public static <T> T parse(Parser<T> parser, ByteBuf payload) {
         try {
-            return parser.parseFrom(ByteBufUtil.getBytes(payload));
+            return payload.readableBytes() < MIN_UNCOPIED_BYTES
+                    ? parser.parseFrom(ByteBufUtil.getBytes(payload))
+                    : parser.parseFrom(payload.nioBuffer());
         } catch (InvalidProtocolBufferException e) {
             throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "malformed message: " + e.getMessage(), e);
         }

@@ -14,11 +14,11 @@ final class BatchEncoder {
 
     BatchEncoder(Batch batch) {
         this.batch = batch;
-        int initialBytes = Math.clamp(
-                (batch.rowCount() * 2L + 32) * batch.columns().length
-                        + IntegerBlockWriter.getMaxBytes(batch.rowCount()),
-                16,
-                1 << 22);
+        long estimatedBytes = IntegerBlockWriter.getMaxBytes(batch.rowCount());
+        for (Vector column : batch.columns()) {
+            estimatedBytes += 32 + estimateBytes(column, batch.rowCount());
+        }
+        int initialBytes = Math.clamp(estimatedBytes, 16, 1 << 22);
         output = ByteBuffer.allocate(initialBytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
@@ -35,6 +35,24 @@ final class BatchEncoder {
             }
         }
         return UnsafeByteOperations.unsafeWrap(output.array(), 0, output.position());
+    }
+
+    /** Growing the output costs more than this estimate, which judges integers by a few of them. */
+    private static long estimateBytes(Vector column, int rowCount) {
+        long byteCount = 2L * rowCount;
+        if (column instanceof BytesVector strings) {
+            for (int row = 0; row < rowCount; row++) {
+                byteCount += strings.lengths()[row];
+            }
+        } else if (column instanceof LongVector integers) {
+            long distances = 0;
+            for (int row = 1; row < rowCount; row += 1 + rowCount / 8) {
+                long difference = integers.values()[row] - integers.values()[row - 1];
+                distances |= difference ^ (difference >> 63);
+            }
+            byteCount = (long) rowCount * (Long.SIZE + 3 - Long.numberOfLeadingZeros(distances)) / Byte.SIZE;
+        }
+        return column instanceof DoubleVector ? 9L * rowCount : byteCount;
     }
 
     private void writeDictionaryVector(DictionaryVector vector, int rowCount) {
@@ -142,9 +160,16 @@ final class BatchEncoder {
         writeInts(lengths, rowCount);
         byte[] target = reserveBytes(byteCount).array();
         int position = output.position();
-        for (int row = 0; row < rowCount; row++) {
-            System.arraycopy(vector.data(), vector.starts()[row], target, position, lengths[row]);
-            position += lengths[row];
+        int[] starts = vector.starts();
+        for (int row = 0; row < rowCount; ) {
+            // Adjacent values, such as those of a builder, are copied together.
+            int start = starts[row];
+            int end = start;
+            while (row < rowCount && starts[row] == end) {
+                end += lengths[row++];
+            }
+            System.arraycopy(vector.data(), start, target, position, end - start);
+            position += end - start;
         }
         output.position(position);
     }

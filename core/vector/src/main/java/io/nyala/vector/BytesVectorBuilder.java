@@ -55,8 +55,19 @@ public final class BytesVectorBuilder extends VectorBuilder {
             reserveBytes(Math.min(byteCount * capacity / rowCount * 9 / 8, MAX_EXTRAPOLATED_BYTES));
         }
         reserveBytes(byteCount);
+        int position = dataLength;
         for (int index = 0; index < rowCount; index++) {
-            setValue(size + index, vector.data(), vector.starts()[rows[index]], vector.lengths()[rows[index]]);
+            int length = vector.lengths()[rows[index]];
+            starts[size + index] = position;
+            lengths[size + index] = length;
+            position += length;
+        }
+        dataLength = position;
+        for (int index = 0; index < rowCount; index++) {
+            if (lengths[size + index] > 0) {
+                System.arraycopy(
+                        vector.data(), vector.starts()[rows[index]], data, starts[size + index], lengths[size + index]);
+            }
         }
     }
 

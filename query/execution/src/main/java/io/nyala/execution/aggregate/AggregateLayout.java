@@ -63,6 +63,10 @@ public final class AggregateLayout {
         return node.keys().size();
     }
 
+    boolean emitsStates() {
+        return node.step() == AggregateStep.PARTIAL || node.step() == AggregateStep.MERGE;
+    }
+
     boolean readsStates() {
         return node.step() == AggregateStep.MERGE || node.step() == AggregateStep.FINAL;
     }

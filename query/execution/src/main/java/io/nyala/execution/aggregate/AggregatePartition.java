@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.hash.ArrayPolicy;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
@@ -14,12 +15,14 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups whose keys fall into one hash partition. Batches queue up until they are half as large as the table, and are then
- * aggregated together, so the table stays in the cache while it is used and memory stays proportional to the groups.
+ * The groups whose keys fall into one hash partition. Batches queue up until they fill their share of the memory and are
+ * half as large as the table, and are then aggregated together, so memory stays proportional to the groups. Most partitions
+ * therefore build their table only at the end, at its final size, and drop it while it is still in the cache.
  * When its memory is revoked, the table turns into states, and the partition only collects batches on disk. Thread-safe.
  */
 final class AggregatePartition implements AutoCloseable {
-    private static final long MIN_MERGED_BYTES = 256 * 1024;
+    private static final long MIN_QUEUE_LIMIT_BYTES = 256 * 1024;
+    private static final long MAX_QUEUE_LIMIT_BYTES = 8 << 20;
 
     private final AggregateLayout layout;
     private final NodeContext context;
@@ -38,7 +41,7 @@ final class AggregatePartition implements AutoCloseable {
     /** Adds a batch of input rows or of states. */
     void addBatch(Batch batch, boolean holdsStates) {
         (holdsStates ? queue.states() : queue.rows()).addBatch(batch);
-        boolean isMergeDue = queue.getFlatBytes() >= Math.max(MIN_MERGED_BYTES, tableReservation.getBytes() / 2);
+        boolean isMergeDue = queue.getFlatBytes() >= Math.max(getQueueLimitBytes(), tableReservation.getBytes() / 2);
         if (isMergeDue && canMerge() && tableLock.tryLock()) {
             try {
                 mergeQueue();
@@ -59,7 +62,11 @@ final class AggregatePartition implements AutoCloseable {
                 moveTableToQueue();
                 return ExternalAggregator.aggregateGroups(queue, layout, context);
             }
+            boolean isQueueComplete = table == null && queue.getFlatBytes() <= getQueueLimitBytes();
             GroupAggregator finalTable = getOrCreateTable();
+            if (isQueueComplete) {
+                finalTable.expectGroups((int) queue.getRowCount());
+            }
             table = null;
             // The queue can still be revoked, and is read wherever it is by then.
             Source merge = Sources.continueWith(
@@ -78,6 +85,14 @@ final class AggregatePartition implements AutoCloseable {
         tableReservation.pinBytes();
         tableReservation.close();
         queue.close();
+    }
+
+    /** The queues of all partitions together take two buffers per thread. */
+    private long getQueueLimitBytes() {
+        return Math.clamp(
+                2 * context.getBufferBytes() * context.getThreadCount() / PartitionedRows.MAX_PARTITION_COUNT,
+                MIN_QUEUE_LIMIT_BYTES,
+                MAX_QUEUE_LIMIT_BYTES);
     }
 
     private boolean canMerge() {

@@ -35,6 +35,7 @@ public final class Aggregation implements SinkFactory {
     private static final int MAX_UNPARTITIONED_COUNT = 8 * 1024;
 
     private static final long MAX_UNPARTITIONED_BYTES = 1 << 20;
+    private static final long MIN_RETAINED_PARTITIONER_BYTES = 16 << 20;
 
     private final AggregateLayout layout;
     private final NodeContext context;
@@ -133,14 +134,14 @@ public final class Aggregation implements SinkFactory {
         private final PreAggregator preAggregator = new PreAggregator(layout, context);
         private final RowStore firstRows = new RowStore(Columns.getTypes(layout.getInputColumns()), context);
         private @Nullable RowPartitioner inputPartitioner;
+        private @Nullable RowPartitioner statePartitioner;
 
         @Override
         public void pushBatch(Batch batch) {
             if (!layout.retainsRows() && preAggregator.tryAddInput(batch)) {
                 GroupAggregator table = preAggregator.takeFullTable();
                 if (table != null) {
-                    flushInput();
-                    partitionStates(table);
+                    addStates(table);
                 }
             } else if (layout.retainsRows() && inputPartitioner == null && canKeepRows(batch)) {
                 firstRows.addBatch(batch);
@@ -160,9 +161,12 @@ public final class Aggregation implements SinkFactory {
             firstRows.getBatches().forEach(smallInput::addBatch);
             GroupAggregator table = preAggregator.takeTable();
             if (table != null && table.getGroupCount() > MAX_UNPARTITIONED_COUNT && sinkCount.get() > 1) {
-                partitionStates(table);
+                addStates(table);
             } else if (table != null) {
                 smallTables.add(table);
+            }
+            if (statePartitioner != null) {
+                statePartitioner.flushPartitions();
             }
             return true;
         }
@@ -174,6 +178,20 @@ public final class Aggregation implements SinkFactory {
             if (inputPartitioner != null) {
                 inputPartitioner.close();
             }
+            if (statePartitioner != null) {
+                statePartitioner.close();
+            }
+        }
+
+        /** Unless memory is scarce, the partitioner outlives the table, so that small tables still give full batches. */
+        private void addStates(GroupAggregator table) {
+            if (context.getBufferBytes() < MIN_RETAINED_PARTITIONER_BYTES) {
+                flushInput();
+                partitionStates(table);
+                return;
+            }
+            statePartitioner = statePartitioner == null ? createPartitioner(true) : statePartitioner;
+            table.drainStates().forEachBatch(statePartitioner::addBatch);
         }
 
         private boolean canKeepRows(Batch batch) {

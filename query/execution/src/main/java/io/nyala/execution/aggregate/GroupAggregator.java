@@ -22,6 +22,7 @@ final class GroupAggregator implements AutoCloseable {
     private final @Nullable GroupTable table;
     private final CallState[] calls;
     private int[] groupIds = new int[0];
+    private int expectedGroupCount;
 
     GroupAggregator(AggregateLayout layout, ArrayPolicy arrayPolicy, NodeContext context) {
         this.layout = layout;
@@ -51,6 +52,18 @@ final class GroupAggregator implements AutoCloseable {
         return new Batch(columns, batch.rowCount());
     }
 
+    /** Lets an empty table and its accumulators allocate room for groupCount groups at once, instead of growing. */
+    void expectGroups(int groupCount) {
+        if (table != null) {
+            table.expectGroups(groupCount);
+            expectedGroupCount = groupCount;
+        }
+    }
+
+    boolean hasDenseKeys() {
+        return table == null || table.hasDenseKeys();
+    }
+
     int getGroupCount() {
         return table == null ? 1 : table.getGroupCount();
     }
@@ -67,7 +80,7 @@ final class GroupAggregator implements AutoCloseable {
         }
         int[] rowGroups = assignGroups(batch);
         for (CallState call : calls) {
-            call.addRows(batch, rowGroups, getGroupCount());
+            call.addRows(batch, rowGroups, getCapacity());
         }
         updateReservation();
     }
@@ -79,7 +92,7 @@ final class GroupAggregator implements AutoCloseable {
             int endColumn =
                     firstColumn + layout.functions.get(index).getStateTypes().size();
             Vector[] states = Arrays.copyOfRange(batch.columns(), firstColumn, endColumn);
-            calls[index].accumulator.mergeStates(rowGroups, getGroupCount(), states, batch.rowCount());
+            calls[index].accumulator.mergeStates(rowGroups, getCapacity(), states, batch.rowCount());
             firstColumn = endColumn;
         }
         updateReservation();
@@ -139,6 +152,10 @@ final class GroupAggregator implements AutoCloseable {
         table.assignGroups(
                 Arrays.copyOf(batch.columns(), layout.getKeyCount(), Vector[].class), batch.rowCount(), groupIds);
         return groupIds;
+    }
+
+    private int getCapacity() {
+        return Math.max(getGroupCount(), expectedGroupCount);
     }
 
     private void updateReservation() {

@@ -6,27 +6,47 @@ import io.nyala.vector.Batch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One instance's aggregation of bounded size ahead of a merge. A full table is handed to the caller. If it reduced the
- * row count too little to offset its cost, the following rows bypass it, and it is tried again later.
+ * One instance's aggregation of bounded size ahead of a merge. A full table is handed to the caller. The table grows for
+ * as long as new keys become rarer. Otherwise a series of tables that fit the processor's cache combines clustered and
+ * frequent keys, and if that gains too little, the rows bypass this step. Both end after a while, since data changes.
  */
 final class PreAggregator implements AutoCloseable {
-    private static final int SAMPLE_GROUP_COUNT = 48 * 1024;
-    private static final double MAX_SAMPLE_GROUPS_PER_ROW = 0.93;
     private static final int MAX_GROUP_COUNT = 250 * 1024;
-    private static final double MAX_GROUPS_PER_ROW = 0.6;
-    private static final long MAX_RETAINED_BYTES = 32 << 20;
+    private static final int FIRST_SAMPLE_GROUP_COUNT = 12 * 1024;
+    /** A table grows if new keys become rarer at least as fast as in a uniform sample of this many values. */
+    private static final double MAX_DOMAIN_SIZE = 1.2 * MAX_GROUP_COUNT;
+    /** A table grows in any case while fewer of its rows start a group. */
+    private static final double NEGLIGIBLE_GROUPS_PER_ROW = 0.1;
 
+    private static final int SMALL_TABLE_CAPACITY = 16 * 1024;
+    private static final double MAX_GROUPS_PER_ROW = 0.55;
+    /** A row that crosses an exchange costs more than one that is only partitioned. */
+    private static final double MAX_GROUPS_PER_EXCHANGED_ROW = 0.75;
+
+    private static final long MAX_RETAINED_BYTES = 32 << 20;
     /** The tables of all threads take at most this share of the query's memory limit. */
     private static final double MAX_MEMORY_SHARE = 0.25;
 
-    private static final long BYPASSED_ROW_COUNT = 4 << 20;
+    private static final long RETRY_INTERVAL_ROW_COUNT = 4 << 20;
+
+    private enum Mode {
+        GROWING_TABLE,
+        /** Grows to the maximum size, which reveals keys that recur in a long cycle. */
+        LARGE_TABLE,
+        SMALL_TABLES,
+        BYPASS
+    }
 
     private final AggregateLayout layout;
     private final NodeContext context;
     private final long maxRetainedBytes;
+    private Mode mode = Mode.GROWING_TABLE;
+    private long rowCountUntilRetry;
     private @Nullable GroupAggregator aggregator;
     private long aggregatedRowCount;
-    private long remainingBypassCount;
+    // The size of the table and of its input at the last sample. Each sample has twice the groups of the previous one.
+    private int sampledGroupCount;
+    private long sampledRowCount;
 
     PreAggregator(AggregateLayout layout, NodeContext context) {
         this.layout = layout;
@@ -37,14 +57,13 @@ final class PreAggregator implements AutoCloseable {
 
     /** Aggregates batch, or returns false if the caller has to pass it on unaggregated. */
     boolean tryAddInput(Batch batch) {
-        if (remainingBypassCount > 0) {
-            remainingBypassCount -= batch.rowCount();
-            return false;
-        }
+        rowCountUntilRetry -= batch.rowCount();
         if (aggregator == null) {
-            ArrayPolicy arrayPolicy = maxRetainedBytes < MAX_RETAINED_BYTES ? ArrayPolicy.DENSE : ArrayPolicy.SPARSE;
-            aggregator = new GroupAggregator(layout, arrayPolicy, context);
-            aggregatedRowCount = 0;
+            mode = mode != Mode.GROWING_TABLE && rowCountUntilRetry < 0 ? Mode.LARGE_TABLE : mode;
+            if (mode == Mode.BYPASS) {
+                return false;
+            }
+            aggregator = createTable();
         }
         aggregator.addInput(batch);
         aggregatedRowCount += batch.rowCount();
@@ -58,22 +77,22 @@ final class PreAggregator implements AutoCloseable {
             return null;
         }
         int groupCount = aggregator.getGroupCount();
-        double groupsPerRow = (double) groupCount / aggregatedRowCount;
-        boolean isFull = groupCount >= MAX_GROUP_COUNT || aggregator.getRetainedBytes() >= getMaxRetainedBytes();
-        boolean isIneffective = isFull
-                ? groupsPerRow > MAX_GROUPS_PER_ROW
-                : groupCount >= SAMPLE_GROUP_COUNT && groupsPerRow > MAX_SAMPLE_GROUPS_PER_ROW;
-        if (isIneffective) {
-            remainingBypassCount = BYPASSED_ROW_COUNT;
-            context.addToCounter("pre-aggregation bypasses", 1);
+        int maxGroupCount = mode == Mode.SMALL_TABLES ? SMALL_TABLE_CAPACITY - Batch.TARGET_ROW_COUNT : MAX_GROUP_COUNT;
+        if (groupCount >= maxGroupCount || aggregator.getRetainedBytes() >= getMaxRetainedBytes()) {
+            if (!isEffective((double) groupCount / aggregatedRowCount)) {
+                enterMode(Mode.BYPASS);
+            }
+            return takeTable();
         }
-        return isFull || isIneffective ? takeTable() : null;
-    }
-
-    private long getMaxRetainedBytes() {
-        return context.memory().isUnderPressure()
-                ? context.getBufferBytes()
-                : Math.min(maxRetainedBytes, context.spillSpace().getThresholdBytes());
+        if (mode == Mode.GROWING_TABLE && groupCount >= Math.max(FIRST_SAMPLE_GROUP_COUNT, 2 * sampledGroupCount)) {
+            if (sampledGroupCount > 0 && !aggregator.hasDenseKeys() && !areNewKeysDeclining(groupCount)) {
+                enterMode(isEffective((double) groupCount / aggregatedRowCount) ? Mode.SMALL_TABLES : Mode.BYPASS);
+                return takeTable();
+            }
+            sampledGroupCount = groupCount;
+            sampledRowCount = aggregatedRowCount;
+        }
+        return null;
     }
 
     /** Transfers the table to the caller, if there is one. */
@@ -89,5 +108,43 @@ final class PreAggregator implements AutoCloseable {
         if (aggregator != null) {
             aggregator.close();
         }
+    }
+
+    private GroupAggregator createTable() {
+        boolean hasAmpleMemory = maxRetainedBytes == MAX_RETAINED_BYTES;
+        boolean isSmall = mode == Mode.SMALL_TABLES;
+        GroupAggregator table = new GroupAggregator(
+                layout, hasAmpleMemory && !isSmall ? ArrayPolicy.SPARSE : ArrayPolicy.DENSE, context);
+        if (isSmall && getMaxRetainedBytes() == MAX_RETAINED_BYTES) {
+            table.expectGroups(SMALL_TABLE_CAPACITY);
+        }
+        aggregatedRowCount = 0;
+        sampledGroupCount = 0;
+        sampledRowCount = 0;
+        return table;
+    }
+
+    private boolean areNewKeysDeclining(int groupCount) {
+        double earlierRate = (double) sampledGroupCount / sampledRowCount;
+        double laterRate = (double) (groupCount - sampledGroupCount) / (aggregatedRowCount - sampledRowCount);
+        return laterRate < Math.max(NEGLIGIBLE_GROUPS_PER_ROW, earlierRate * (1 - groupCount / (2 * MAX_DOMAIN_SIZE)));
+    }
+
+    private boolean isEffective(double groupsPerRow) {
+        return groupsPerRow <= (layout.emitsStates() ? MAX_GROUPS_PER_EXCHANGED_ROW : MAX_GROUPS_PER_ROW);
+    }
+
+    private void enterMode(Mode newMode) {
+        mode = newMode;
+        rowCountUntilRetry = RETRY_INTERVAL_ROW_COUNT;
+        if (newMode == Mode.BYPASS) {
+            context.addToCounter("pre-aggregation bypasses", 1);
+        }
+    }
+
+    private long getMaxRetainedBytes() {
+        return context.memory().isUnderPressure()
+                ? context.getBufferBytes()
+                : Math.min(maxRetainedBytes, context.spillSpace().getThresholdBytes());
     }
 }

@@ -195,7 +195,7 @@ public final class Batches {
         return byteCount;
     }
 
-    static long getStringBytes(Vector vector) {
+    public static long getStringBytes(Vector vector) {
         if (vector instanceof BytesVector strings) {
             int[] lengths = strings.lengths();
             long byteCount = 0;

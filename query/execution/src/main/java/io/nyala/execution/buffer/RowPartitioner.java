@@ -21,7 +21,7 @@ public final class RowPartitioner implements AutoCloseable {
     private static final int MIN_BATCH_ROW_COUNT = 512;
     private static final long MAX_BUFFERED_BYTES = 8 << 20;
     private static final long MIN_BATCH_BYTES = 32 * 1024;
-    private static final long MAX_BATCH_BYTES = 1 << 20;
+    private static final long MAX_BATCH_BYTES = 224 * 1024;
 
     private final List<DataType> types;
     private final int[] keyIndexes;

@@ -46,6 +46,16 @@ final class DictionaryGroupCache implements GroupTable {
     }
 
     @Override
+    public void expectGroups(int groupCount) {
+        table.expectGroups(groupCount);
+    }
+
+    @Override
+    public boolean hasDenseKeys() {
+        return table.hasDenseKeys();
+    }
+
+    @Override
     public int getGroupCount() {
         return table.getGroupCount();
     }

@@ -17,10 +17,12 @@ public interface GroupTable {
         if (keyTypes.size() == 1) {
             boolean isLong = keyTypes.getFirst().getPhysicalType() == PhysicalType.LONG;
             return new DictionaryGroupCache(
-                    isLong ? new LongGroupTable(arrayPolicy, reservation) : new HashGroupTable(keyTypes, reservation));
+                    isLong
+                            ? new RunGroupCache(new LongGroupTable(arrayPolicy, reservation))
+                            : new HashGroupTable(keyTypes, reservation));
         }
         return keyTypes.stream().allMatch(PackedGroupTable::canPack)
-                ? new PackedGroupTable(keyTypes, arrayPolicy, reservation)
+                ? new RunGroupCache(new PackedGroupTable(keyTypes, arrayPolicy, reservation))
                 : new HashGroupTable(keyTypes, reservation);
     }
 
@@ -28,6 +30,14 @@ public interface GroupTable {
     void assignGroups(Vector[] keys, int rowCount, int[] groupIds);
 
     int getGroupCount();
+
+    /** Lets an empty table allocate room for groupCount groups at once, instead of growing. */
+    void expectGroups(int groupCount);
+
+    /** Whether the keys index an array, whose lookups cost less than any other use of a row. */
+    default boolean hasDenseKeys() {
+        return false;
+    }
 
     /** Returns the key columns of groupCount groups from firstGroup. */
     Vector[] getKeys(int firstGroup, int groupCount);

@@ -1,8 +1,9 @@
 package io.nyala.execution.hash;
 
+import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVectorBuilder;
 import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
@@ -11,58 +12,71 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The GroupTable of any keys. A slot holds 32 bits of the hash and the group id plus one, and the keys are stored by
- * column. A batch is first matched by hash alone; the keys are then compared one column at a time, and the rare rows
- * that differ resume probing.
+ * The GroupTable of any keys, which are stored by column. A batch is first matched by its 64-bit hashes alone. The keys
+ * are then compared one column at a time, and the rare rows that differ try again with their hash plus one.
  */
 final class HashGroupTable implements GroupTable {
+    private static final long MAX_EXPECTED_STRING_BYTES = 8 << 20;
 
+    private final List<DataType> keyTypes;
     private final MemoryReservation reservation;
     private final VectorBuilder[] keyBuilders;
-    private long[] slots = new long[0];
+    private final LongGroups groups = new LongGroups();
+    private HashedGroupIndex index = new HashedGroupIndex(0);
+    private int expectedGroupCount;
 
-    private int groupCount;
+    // Scratch arrays with one entry per row of the current attempt.
+    private long[] hashes = new long[0];
+    private int[] rowGroups = new int[0];
+    private int[] newRows = new int[0];
+    private int[] matchedRows = new int[0];
+    private boolean[] isDifferent = new boolean[0];
 
     HashGroupTable(List<DataType> keyTypes, MemoryReservation reservation) {
+        this.keyTypes = keyTypes;
         this.reservation = reservation;
         keyBuilders = new VectorBuilder[keyTypes.size()];
+        expectGroups(0);
+    }
+
+    @Override
+    public void expectGroups(int groupCount) {
+        expectedGroupCount = groupCount;
         for (int column = 0; column < keyBuilders.length; column++) {
-            keyBuilders[column] = VectorBuilder.create(keyTypes.get(column), 0);
+            keyBuilders[column] = VectorBuilder.create(keyTypes.get(column), groupCount);
         }
     }
 
     @Override
     public void assignGroups(Vector[] keys, int rowCount, int[] groupIds) {
-        long[] hashes = prepareRows(keys, rowCount);
-        int[] rowSlots = new int[rowCount];
-        TaggedSlots.findFirstSlots(slots, hashes, rowCount, rowSlots);
-        int[] pendingRows = Arrays.copyOf(RowRanges.getSequence(rowCount), rowCount);
-        int pendingCount = rowCount;
-        while (pendingCount > 0) {
-            int candidateCount = probeSlots(keys, hashes, rowSlots, pendingRows, pendingCount, groupIds);
-            pendingCount = retainMismatches(keys, rowSlots, pendingRows, candidateCount, groupIds);
+        prepareRows(keys, rowCount);
+        int[] rows = RowRanges.getSequence(rowCount);
+        for (int pendingCount = rowCount; pendingCount > 0; rows = matchedRows) {
+            pendingCount = retainMismatches(keys, matchHashes(keys, rows, pendingCount, groupIds));
         }
         reservation.setBytes(getRetainedBytes());
     }
 
     @Override
     public int getGroupCount() {
-        return groupCount;
+        return groups.count;
     }
 
     @Override
     public Vector[] getKeys(int firstGroup, int selectedCount) {
-        return new Batch(buildKeys(), groupCount)
+        return new Batch(buildKeys(), groups.count)
                 .sliceRows(firstGroup, selectedCount)
                 .columns();
     }
 
     /** Adds keys that differ from each other and from every group, and numbers them in row order. */
     void addDistinctKeys(Vector[] keys, int rowCount) {
-        long[] hashes = prepareRows(keys, rowCount);
-        int hashShift = Long.numberOfLeadingZeros(slots.length - 1L);
+        prepareRows(keys, rowCount);
         for (int row = 0; row < rowCount; row++) {
-            insertEntry(slots, hashShift, (hashes[row] & TaggedSlots.TAG_MASK) | ++groupCount);
+            int group = groups.count;
+            for (long hash = hashes[row]; groups.count == group; hash++) {
+                index.addKeyIfAbsent(hash, groups);
+            }
         }
         for (int column = 0; column < keys.length; column++) {
             keyBuilders[column].appendVector(keys[column]);
@@ -70,14 +84,27 @@ final class HashGroupTable implements GroupTable {
         reservation.setBytes(getRetainedBytes());
     }
 
-    /** Makes room for rowCount new groups, and returns the hash of each row. */
-    private long[] prepareRows(Vector[] keys, int rowCount) {
-        if (slots.length / 2 - groupCount < rowCount) {
-            growTable((long) groupCount + rowCount);
+    /** Makes room for rowCount new groups, and writes the hash of each row to hashes. */
+    private void prepareRows(Vector[] keys, int rowCount) {
+        int addedCount = Math.max(rowCount, expectedGroupCount - groups.count);
+        if (!index.hasRoom(groups.count + addedCount)) {
+            growIndex((long) groups.count + addedCount);
         }
-        long[] hashes = new long[rowCount];
+        groups.reserveGroups(addedCount);
+        for (int column = 0; groups.count == 0 && rowCount > 0 && column < keys.length; column++) {
+            if (keyBuilders[column] instanceof BytesVectorBuilder strings) {
+                long byteCount = Batches.getStringBytes(keys[column]) * expectedGroupCount / rowCount;
+                strings.reserveBytes(Math.min(byteCount + byteCount / 16, MAX_EXPECTED_STRING_BYTES));
+            }
+        }
+        if (hashes.length < rowCount) {
+            hashes = new long[rowCount];
+            rowGroups = new int[rowCount];
+            newRows = new int[rowCount];
+            matchedRows = new int[rowCount];
+            isDifferent = new boolean[rowCount];
+        }
         KeyHasher.hashRows(keys, rowCount, KeyHasher.TABLE_SEED, hashes);
-        return hashes;
     }
 
     private Vector[] buildKeys() {
@@ -88,74 +115,54 @@ final class HashGroupTable implements GroupTable {
         return keys;
     }
 
-    /** Adds the rows whose hash is absent, moves the others to the front of rows, and returns the count of those. */
-    private int probeSlots(Vector[] keys, long[] hashes, int[] rowSlots, int[] rows, int rowCount, int[] groupIds) {
-        long[] table = slots;
-
-        int[] newRows = new int[rowCount];
+    /** Adds the rows whose hash is absent. Leaves the others in matchedRows and rowGroups, and returns their count. */
+    private int matchHashes(Vector[] keys, int[] rows, int rowCount, int[] groupIds) {
+        int firstNewGroup = groups.count;
+        index.assignGroups(hashes, rowCount, rowGroups, groups);
         int newCount = 0;
-        int candidateCount = 0;
-        for (int index = 0; index < rowCount; index++) {
-            int row = rows[index];
-            int slot = TaggedSlots.findSlot(table, hashes[row], rowSlots[row]);
-            long entry = table[slot];
-            if (entry == 0) {
-                newRows[newCount++] = row;
-                entry = (hashes[row] & TaggedSlots.TAG_MASK) | (groupCount + newCount);
-                table[slot] = entry;
-            } else {
-                rows[candidateCount++] = row;
-                rowSlots[row] = slot;
-            }
-            groupIds[row] = (int) entry - 1;
+        for (int entry = 0; entry < rowCount; entry++) {
+            int row = rows[entry];
+            int group = rowGroups[entry];
+            groupIds[row] = group;
+            newRows[newCount] = row;
+            matchedRows[entry - newCount] = row;
+            rowGroups[entry - newCount] = group;
+            // New groups are numbered in row order.
+            newCount += (firstNewGroup + newCount - 1 - group) >>> 31;
         }
         for (int column = 0; column < keys.length && newCount > 0; column++) {
-            keyBuilders[column].appendRows(keys[column], newRows, newCount);
+            keyBuilders[column].appendRows(
+                    keys[column], newCount == rowCount && rows != matchedRows ? rows : newRows, newCount);
         }
-        groupCount += newCount;
-        return candidateCount;
+        return rowCount - newCount;
     }
 
-    private int retainMismatches(Vector[] keys, int[] rowSlots, int[] rows, int rowCount, int[] groupIds) {
-        boolean[] isDifferent = new boolean[rowCount];
-        int[] candidateGroups = ArrayGather.gatherInts(groupIds, rows, rowCount);
-        if (!KeyEquality.markDifferences(keys, rows, buildKeys(), candidateGroups, rowCount, isDifferent)) {
+    /** Keeps those of matchedRows whose key is not their group's, with their next hashes, and returns their count. */
+    private int retainMismatches(Vector[] keys, int rowCount) {
+        if (!KeyEquality.markDifferences(keys, matchedRows, buildKeys(), rowGroups, rowCount, isDifferent)) {
             return 0;
         }
         int mismatchCount = 0;
-        for (int index = 0; index < rowCount; index++) {
-            if (isDifferent[index]) {
-                int row = rows[index];
-                rowSlots[row] = (rowSlots[row] + 1) & (slots.length - 1);
-                rows[mismatchCount++] = row;
+        for (int entry = 0; entry < rowCount; entry++) {
+            if (isDifferent[entry]) {
+                hashes[mismatchCount] = groups.keys[rowGroups[entry]] + 1;
+                matchedRows[mismatchCount++] = matchedRows[entry];
             }
         }
+        Arrays.fill(isDifferent, 0, rowCount, false);
         return mismatchCount;
     }
 
-    private void growTable(long requiredGroupCount) {
-        int slotCount = SlotCounts.chooseSlotCount(requiredGroupCount);
-        reservation.setBytes(getRetainedBytes() * 2 + slotCount * 8L);
-        long[] table = new long[slotCount];
-        int hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
-        for (long entry : slots) {
-            if (entry != 0) {
-                insertEntry(table, hashShift, entry);
-            }
+    private void growIndex(long maxGroupCount) {
+        reservation.setBytes(getRetainedBytes() * 2 + HashedGroupIndex.getRequiredBytes(maxGroupCount));
+        index = new HashedGroupIndex(maxGroupCount);
+        for (int group = 0; group < groups.count; group++) {
+            index.putGroup(groups.keys[group], group);
         }
-        slots = table;
-    }
-
-    private static void insertEntry(long[] table, int hashShift, long entry) {
-        int slot = (int) (entry >>> hashShift);
-        while (table[slot] != 0) {
-            slot = (slot + 1) & (table.length - 1);
-        }
-        table[slot] = entry;
     }
 
     private long getRetainedBytes() {
-        long byteCount = slots.length * 8L;
+        long byteCount = index.getRetainedBytes() + groups.keys.length * 8L;
         for (VectorBuilder builder : keyBuilders) {
             byteCount += builder.getRetainedBytes();
         }

@@ -27,6 +27,7 @@ public final class KeyHasher {
     public static final long PARTITION_SEED = 0x13198A2E03707344L;
 
     private static final long EXCHANGE_SEED = 0xA4093822299F31D0L;
+    private static final int MAX_WORDWISE_LENGTH = 128;
     private static final int RUN_BITS = 16;
     private static final long RUN_MASK = (1 << RUN_BITS) - 1;
 
@@ -87,9 +88,24 @@ public final class KeyHasher {
 
     /** Whether the length bytes at leftStart and at rightStart are equal. */
     static boolean equalBytes(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
-        return length <= 8
-                ? readPrefix(left, leftStart, length) == readPrefix(right, rightStart, length)
-                : Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+        if (length <= 8) {
+            return readPrefix(left, leftStart, length) == readPrefix(right, rightStart, length);
+        }
+        if (length > MAX_WORDWISE_LENGTH) {
+            return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+        }
+        // The last words overlap, so that few branches depend on the length.
+        int lastOffset = length - 8;
+        long difference = 0;
+        int offset = -8;
+        do {
+            for (int step = 0; step < 4; step++) {
+                offset = Math.min(offset + 8, lastOffset);
+                difference |= (long) LONG_VIEW.get(left, leftStart + offset)
+                        ^ (long) LONG_VIEW.get(right, rightStart + offset);
+            }
+        } while (offset < lastOffset);
+        return difference == 0;
     }
 
     /** Returns up to 8 bytes as a little-endian number. */

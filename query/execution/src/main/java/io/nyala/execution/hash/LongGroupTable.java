@@ -25,6 +25,7 @@ final class LongGroupTable implements GroupTable {
     private LongRange keyRange = LongRange.EMPTY;
     private @Nullable LongGroupIndex index;
     private int nullGroup = -1;
+    private int expectedGroupCount;
 
     LongGroupTable(ArrayPolicy arrayPolicy, MemoryReservation reservation) {
         this.arrayPolicy = arrayPolicy;
@@ -54,6 +55,16 @@ final class LongGroupTable implements GroupTable {
     }
 
     @Override
+    public void expectGroups(int groupCount) {
+        expectedGroupCount = groupCount;
+    }
+
+    @Override
+    public boolean hasDenseKeys() {
+        return keyRange.getSize() <= ArrayPolicy.DENSE.getMaxRangeSize(groups.count, 0) && groups.count > 0;
+    }
+
+    @Override
     public int getGroupCount() {
         return groups.count;
     }
@@ -78,10 +89,11 @@ final class LongGroupTable implements GroupTable {
             return;
         }
         keyRange = keyRange.union(bounds);
-        groups.reserveGroups(rowCount);
+        int addedCount = Math.max(rowCount, expectedGroupCount - groups.count);
+        groups.reserveGroups(addedCount);
         if (!tryAssignRun(values, rowCount, groupIds)) {
 
-            prepareIndex(rowCount).assignGroups(values, rowCount, groupIds, groups);
+            prepareIndex(addedCount).assignGroups(values, rowCount, groupIds, groups);
         }
         reserveBytes(0);
     }
@@ -134,18 +146,13 @@ final class LongGroupTable implements GroupTable {
         if (index instanceof HashedGroupIndex hashed && hashed.hasRoom(groups.count + rowCount)) {
             return hashed;
         }
-        LongGroupIndex oldIndex = index;
+
         if (keyRange.getSize() <= arrayPolicy.getMaxRangeSize(groups.count, rowCount)) {
             reserveBytes(keyRange.getSize() * 5);
             index = new ArrayGroupIndex(keyRange);
         } else {
-            int slotCount = SlotCounts.chooseSlotCount((long) groups.count + rowCount);
-            reserveBytes(slotCount * 16L);
-            index = new HashedGroupIndex(slotCount);
-        }
-        if (oldIndex instanceof HashedGroupIndex hashed) {
-            hashed.copyGroups(index);
-            return index;
+            reserveBytes(HashedGroupIndex.getRequiredBytes((long) groups.count + rowCount));
+            index = new HashedGroupIndex((long) groups.count + rowCount);
         }
         for (int group = 0; group < groups.count; group++) {
             if (group != nullGroup) {

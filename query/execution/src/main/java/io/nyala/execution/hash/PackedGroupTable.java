@@ -28,6 +28,7 @@ final class PackedGroupTable implements GroupTable {
     private MemoryReservation packedReservation;
     private LongGroupTable packedTable;
     private long[] packedKeys = new long[0];
+    private int expectedGroupCount;
 
     /** Replaces packedTable once it is set. */
     private @Nullable HashGroupTable generalTable;
@@ -61,7 +62,7 @@ final class PackedGroupTable implements GroupTable {
     @Override
     public void assignGroups(Vector[] keys, int rowCount, int[] groupIds) {
         if (generalTable == null) {
-            Vector[] integerKeys = convertToIntegers(keys, rowCount);
+            Vector[] integerKeys = expectsManyValues(keys) ? null : convertToIntegers(keys, rowCount);
             if (integerKeys != null && tryFitFields(integerKeys, rowCount)) {
                 assignPackedGroups(integerKeys, rowCount, groupIds);
                 return;
@@ -69,6 +70,16 @@ final class PackedGroupTable implements GroupTable {
             generalTable = createGeneralTable();
         }
         generalTable.assignGroups(keys, rowCount, groupIds);
+    }
+
+    @Override
+    public void expectGroups(int groupCount) {
+        expectedGroupCount = groupCount;
+    }
+
+    @Override
+    public boolean hasDenseKeys() {
+        return generalTable == null && packedTable.hasDenseKeys();
     }
 
     @Override
@@ -89,6 +100,17 @@ final class PackedGroupTable implements GroupTable {
             }
         }
         return keys;
+    }
+
+    /** Whether a table that will be large should not even try to intern the columns of its first batch. */
+    private boolean expectsManyValues(Vector[] keys) {
+        for (int column = 0; expectedGroupCount > 0 && getGroupCount() == 0 && column < keys.length; column++) {
+            Vector values = Batches.getValues(keys[column]);
+            if (interners[column] != null && (values == keys[column] || values.size() > expectedGroupCount / 4)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns null if a column cannot be interned. No result has a dictionary that is much larger than rowCount. */
@@ -154,6 +176,7 @@ final class PackedGroupTable implements GroupTable {
         fields = newFields;
         packedReservation = reservation.createChild();
         packedTable = new LongGroupTable(arrayPolicy, packedReservation);
+        packedTable.expectGroups(expectedGroupCount);
         int[] groupIds = new int[Math.min(oldTable.getGroupCount(), Batch.TARGET_ROW_COUNT)];
         for (int firstGroup = 0; firstGroup < oldTable.getGroupCount(); firstGroup += groupIds.length) {
             int groupCount = Math.min(groupIds.length, oldTable.getGroupCount() - firstGroup);
@@ -164,6 +187,7 @@ final class PackedGroupTable implements GroupTable {
 
     private HashGroupTable createGeneralTable() {
         HashGroupTable table = new HashGroupTable(keyTypes, reservation.createChild());
+        table.expectGroups(expectedGroupCount);
         for (int firstGroup = 0; firstGroup < getGroupCount(); firstGroup += Batch.TARGET_ROW_COUNT) {
             int groupCount = Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroup);
             table.addDistinctKeys(getKeys(firstGroup, groupCount), groupCount);

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces one instance's input to a few candidates for the first rowLimit rows; a SortedRows then merges the instances.
- * Once it has seen rowLimit rows, the leading word of the last of them rejects most later rows without a copy.
+ * Once it has seen rowLimit rows, the last of them rejects most later rows without a copy.
  */
 public final class TopNOperator implements Operator {
     /** A larger limit keeps so many rows that sorting all input once is cheaper. */
     public static final long MAX_ROW_LIMIT = 256 * 1024;
 
-    private static final int MIN_PRUNED_ROW_COUNT = 1024;
+    private static final int MIN_PRUNED_ROW_COUNT = 64;
 
     private final List<Column> columns;
     private final List<SortKey> keys;
@@ -30,6 +30,7 @@ public final class TopNOperator implements Operator {
     private final RowStore candidates;
     private final TopNThreshold threshold;
     private final int leadingKeyIndex;
+    private @Nullable RowBound lastRow;
     private int[] selectedRows = new int[0];
     private Iterator<Batch> output = Collections.emptyIterator();
 
@@ -48,10 +49,13 @@ public final class TopNOperator implements Operator {
     @Override
     public void pushBatch(Batch batch) {
         Batch remainingRows = applyThreshold(batch);
+        if (lastRow != null && remainingRows.rowCount() > 0) {
+            remainingRows = lastRow.selectEarlierRows(remainingRows);
+        }
         if (remainingRows.rowCount() > 0) {
             candidates.addBatch(remainingRows);
         }
-        if (candidates.getRowCount() >= Math.max(2 * rowLimit, MIN_PRUNED_ROW_COUNT)) {
+        if (candidates.getRowCount() >= (lastRow == null ? rowLimit : Math.max(2 * rowLimit, MIN_PRUNED_ROW_COUNT))) {
             pruneCandidates();
         }
         if (candidates.getRetainedBytes() > context.getBufferBytes()) {
@@ -92,6 +96,8 @@ public final class TopNOperator implements Operator {
                 .sortRows(context);
         candidates.close();
         candidates.addBatch(batch.gatherRows(rows, rowLimit));
-        threshold.tightenThreshold(batch.getColumn(leadingKeyIndex).gatherRows(new int[] {rows[rowLimit - 1]}, 1));
+        Batch lastCandidate = candidates.getBatches().getFirst().sliceRows(rowLimit - 1, 1);
+        lastRow = new RowBound(lastCandidate, columns, keys);
+        threshold.tightenThreshold(lastCandidate.getColumn(leadingKeyIndex));
     }
 }

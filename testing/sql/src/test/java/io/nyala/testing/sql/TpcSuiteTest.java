@@ -29,7 +29,7 @@ public abstract class TpcSuiteTest {
     private static final double SCALE_FACTOR = Double.parseDouble(System.getProperty("tpc.scaleFactor", "0.01"));
     private static final long HEAP_BYTES = Long.getLong("tpc.heapMebibytes", SCALE_FACTOR < 1 ? 1_024 : 3_072) << 20;
 
-    protected abstract QuerySuite createSuite(double scaleFactor);
+    protected abstract QuerySuite createSuite(double scaleFactor) throws SQLException;
 
     @TestFactory
     Stream<DynamicTest> matchesDuckDb(@TempDir Path directory) throws Exception {
