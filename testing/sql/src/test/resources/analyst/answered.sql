@@ -164,3 +164,4 @@ SELECT channel, jsonb_object_agg(status, n) FROM (SELECT channel, status, count(
 SELECT count(*) FROM events WHERE properties::jsonb @> '{"device":"ios"}' AND properties::jsonb ? 'value';
 SELECT jsonb_array_length(properties::jsonb->'items'), (properties::jsonb->'value')::numeric, jsonb_typeof(properties::jsonb->'device') FROM events;
 CREATE TEMP TABLE scratch AS SELECT 1 a;
+SELECT 1 AS a INTO scratch2;

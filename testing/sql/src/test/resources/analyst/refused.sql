@@ -12,7 +12,6 @@ SELECT count(*) FROM products WHERE to_tsvector('english', name) @@ to_tsquery('
 SELECT channel, array_agg(ARRAY[order_id, user_id] ORDER BY order_id) FROM orders WHERE order_id < 9 GROUP BY 1;
 SELECT x.sku, count(*) FROM events, json_to_recordset(properties->'items') AS x (sku int) GROUP BY 1;
 SELECT count(*) FROM events WHERE duration_ms <> 'NaN' AND duration_ms < 'Infinity' AND duration_ms::numeric <> 'NaN';
-SELECT 1 AS a INTO scratch2;
 SELECT CAST(amount AS numeric(50, 10)), round(amount, -2), amount::numeric(5, -1), div(amount, 7), amount ^ 2, |/ 16, gcd(order_id, 12), trunc(amount)::bigint::bit(8) FROM orders;
 SELECT current_time IS NOT NULL, localtime(0) IS NOT NULL, current_timestamp(3) > '2020-01-01', timezone('utc', now())::date = current_date, clock_timestamp() >= statement_timestamp();
 SELECT ip::inet << '10.0.0.0/8' FROM (VALUES ('10.1.2.3')) v (ip);

@@ -43,10 +43,7 @@ final class DefinitionParser {
     static Statement parseCreate(TokenStream tokens) {
         tokens.expectTokens("create");
         boolean isReplace = tokens.acceptSequence("or", "replace");
-        boolean isTemporary = (tokens.acceptAny("local", "global") != null
-                        ? tokens.expectAny("temp", "temporary")
-                        : tokens.acceptAny("temp", "temporary"))
-                != null;
+        boolean isTemporary = acceptTemporary(tokens);
         if (tokens.acceptToken("view")) {
             return parseCreateView(tokens, isReplace, isTemporary);
         } else if (isReplace || (isTemporary && !tokens.isAt("table"))) {
@@ -59,6 +56,14 @@ final class DefinitionParser {
             case "role", "user", "group" -> RoleParser.parseCreateRole(tokens);
             default -> throw createObjectError(tokens, "CREATE");
         };
+    }
+
+    static boolean acceptTemporary(TokenStream tokens) {
+        if (tokens.acceptAny("local", "global") == null) {
+            return tokens.acceptAny("temp", "temporary") != null;
+        }
+        tokens.expectAny("temp", "temporary");
+        return true;
     }
 
     /** Returns 0A000 if the next token names a kind of PostgreSQL object, and otherwise a syntax error. */

@@ -77,6 +77,7 @@ final class SelectParser {
     }
 
     static SelectBlock parseSelect(TokenStream tokens) {
+        int selectPosition = tokens.getPosition();
         tokens.expectTokens("select");
         boolean isDistinct = "distinct".equals(tokens.acceptAny("distinct", "all"));
         List<SqlExpression> distinctOn = isDistinct && tokens.acceptToken("on")
@@ -84,9 +85,7 @@ final class SelectParser {
                 : List.of();
         boolean isEmpty = tokens.isAtStatementEnd() || TOKENS_AFTER_SELECT_LIST.contains(tokens.peekSyntax());
         List<SelectItem> items = isEmpty && !isDistinct ? List.of() : tokens.parseList(SelectParser::parseItem);
-        if (tokens.isAt("into")) {
-            throw tokens.createUnsupportedError("SELECT INTO").withHint("Use CREATE TABLE AS.");
-        }
+        tokens.getIntoClause().parseClause(tokens, selectPosition);
         List<TableReference> from =
                 tokens.acceptToken("from") ? tokens.parseList(FromParser::parseTableReference) : List.of();
         tokens.checkLimit(from.size(), ParserLimits.MAX_CHAIN_LENGTH, "joined tables");

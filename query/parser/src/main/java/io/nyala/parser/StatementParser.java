@@ -76,7 +76,7 @@ final class StatementParser {
             return ModificationParser.parseModification(tokens, withClause, keyword);
         }
         if (!tokens.acceptToken("insert")) {
-            return new Statement.Select(QueryParser.parseQueryAfter(tokens, withClause));
+            return tokens.getIntoClause().parseStatement(tokens, withClause);
         }
         boolean isOverwrite = tokens.expectAny("into", "overwrite").equals("overwrite");
         if (isOverwrite) {

@@ -18,6 +18,7 @@ final class TokenStream {
     private final String text;
     private final Lexer lexer;
     private final List<Token> lookahead = new ArrayList<>();
+    private final IntoClause intoClause = new IntoClause();
     private Token current;
     private int consumedEndIndex;
     private int tokenCount;
@@ -261,5 +262,9 @@ final class TokenStream {
 
     NyalaException createError(SqlState sqlState, String message) {
         return new NyalaException(sqlState, message).withPosition(getPosition());
+    }
+
+    IntoClause getIntoClause() {
+        return intoClause;
     }
 }
