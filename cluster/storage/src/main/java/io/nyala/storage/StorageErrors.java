@@ -22,11 +22,14 @@ public final class StorageErrors {
         return error instanceof IOException ioError ? createWriteError(ioError) : NyalaException.from(error);
     }
 
-    /** Java reports ENOSPC and EDQUOT only through the message. */
     public static NyalaException createWriteError(IOException cause) {
+        return new NyalaException(getSqlState(cause), "could not write a data file: " + cause, cause);
+    }
+
+    /** Java reports ENOSPC and EDQUOT only through the message. */
+    public static SqlState getSqlState(IOException cause) {
         String message = String.valueOf(cause.getMessage());
         boolean isFull = message.contains("No space left") || message.contains("quota exceeded");
-        return new NyalaException(
-                isFull ? SqlState.DISK_FULL : SqlState.IO_ERROR, "could not write a data file: " + cause, cause);
+        return isFull ? SqlState.DISK_FULL : SqlState.IO_ERROR;
     }
 }

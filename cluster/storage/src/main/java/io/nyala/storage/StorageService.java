@@ -64,6 +64,8 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final FileReplicator replicator;
     private final RemoteFileCache cache;
     private final Maintenance maintenance;
+    private final MovedSources movedSources;
+    private final ImportServer importServer;
 
     private StorageService(StorageConfig config, Peers peers, RestoreSource restoreSource) throws IOException {
         this.peers = peers;
@@ -81,6 +83,15 @@ public final class StorageService implements FileStore, AutoCloseable {
                 blockingExecutor,
                 peers.getLocalName(),
                 config.cacheBytes());
+        movedSources = new MovedSources(config.importDirectory(), peers);
+        importServer = new ImportServer(
+                config.importDirectory(),
+                Files.createDirectories(config.dataDirectory().resolve("source-checksums")),
+                peers,
+                directory,
+                copier,
+                movedSources,
+                fileExecutor);
     }
 
     /** Waits for no other node. */
@@ -99,18 +110,14 @@ public final class StorageService implements FileStore, AutoCloseable {
         new BackupServer(service.directory, service.suspects).registerHandler(transport, service.blockingExecutor);
         service.registrations.addAll(service.reports.start());
         service.maintenance.start(service.guardedMetadata);
-        MovedSources movedSources = new MovedSources(config.importDirectory(), service.peers);
-        service.maintenance.startPolling("cleanup of moved sources", movedSources::finishClosedWrites);
-        new ImportServer(
-                        config.importDirectory(),
-                        Files.createDirectories(config.dataDirectory().resolve("source-checksums")),
-                        service.peers,
-                        service.directory,
-                        service.copier,
-                        movedSources,
-                        service.fileExecutor)
-                .registerHandlers(service.blockingExecutor);
+        service.maintenance.startPolling("cleanup of moved sources", service.movedSources::finishClosedWrites);
+        service.importServer.registerHandlers(service.blockingExecutor);
         return service;
+    }
+
+    /** Returns the heap bytes of the cached footers and checksums. */
+    public long getCachedMetadataBytes() {
+        return opener.getCachedBytes() + importServer.getCachedBytes();
     }
 
     public void startCompaction(SortingWriter sortingWriter) {

@@ -19,6 +19,12 @@ final class SortPlanningTest {
     }
 
     @Test
+    void sortsTheInputOfAWindowWithoutPartitionsOnTheScanningNodes() {
+        assertThat(explainQuery("SELECT sum(weight) OVER (ORDER BY id) FROM shipments"))
+                .containsSubsequence("Window", "Merge from fragment 1 by id", "on source nodes", "Sort by id");
+    }
+
+    @Test
     void limitsTheMergeOfALargeTopN() {
         assertThat(explainQuery("SELECT * FROM shipments ORDER BY weight LIMIT 1000000"))
                 .containsSubsequence("Limit 1000000", "Merge from fragment 1", "on source nodes", "Top 1000000");

@@ -14,6 +14,7 @@ import io.nyala.daemon.web.WebBackend;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.LocalWriteRunner;
+import io.nyala.execution.memory.QuotaCharge;
 import io.nyala.execution.scan.FileTableAccess;
 import io.nyala.execution.spill.SpillConfig;
 import io.nyala.health.MembershipClient;
@@ -54,6 +55,7 @@ final class WorkerNode implements Node {
     private static final Duration DRAIN_NOTICE = Duration.ofMillis(300);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration CACHE_CHARGE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration WAIT_NOTICE_INTERVAL = Duration.ofSeconds(10);
 
     private final NodeContext context;
@@ -101,6 +103,11 @@ final class WorkerNode implements Node {
                 dataDirectory.resolve("spool"),
                 settings.findValue(Setting.SPOOL_LIMIT)
                         .orElse(Files.getFileStore(dataDirectory).getUsableSpace() / 4));
+        QuotaCharge cacheCharge = new QuotaCharge(coordinator.getMemory().caches());
+        context.addResource(transport
+                .getScheduler()
+                .scheduleRepeating(
+                        CACHE_CHARGE_INTERVAL, () -> cacheCharge.setBytes(storage.getCachedMetadataBytes())));
         StatementLog statementLog = new StatementLog(settings.getValue(Setting.SLOW_STATEMENT_THRESHOLD));
         coordinator.getQueryHistory().setCompletionListener(query -> {
             queryMetrics.recordQuery(query);

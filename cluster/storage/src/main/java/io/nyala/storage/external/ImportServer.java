@@ -93,6 +93,10 @@ public final class ImportServer {
         this.fileExecutor = fileExecutor;
     }
 
+    public long getCachedBytes() {
+        return checksums.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+
     public void registerHandlers(Executor blockingExecutor) {
         peers.transport().registerHandler(Peers.LIST_IMPORT_MESSAGE, message -> {
             ListImportRequest request = message.parsePayload(ListImportRequest.parser());

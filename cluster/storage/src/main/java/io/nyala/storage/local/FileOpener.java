@@ -48,6 +48,10 @@ public final class FileOpener {
         this.hasVerifiedBloomFilters = hasVerifiedBloomFilters;
     }
 
+    public long getCachedBytes() {
+        return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+
     /** @param failureHandler receives each sign of a bad copy, now or in a later read, and returns what to throw */
     public OpenFile openFile(Path path, FileIdentity file, Function<IOException, NyalaException> failureHandler) {
         try {

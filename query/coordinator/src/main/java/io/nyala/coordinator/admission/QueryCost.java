@@ -19,9 +19,10 @@ import java.util.function.IntUnaryOperator;
  * What the optimizer's estimates say about the size of a query. A wrong estimate costs time, never the result.
  *
  * @param rowCount the rows that the query scans or passes between operators
+ * @param expressionRowCount the ExpressionCost of the query
  * @param fragmentStateBytes by fragment id, the state over all nodes of the fragment
  */
-public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
+public record QueryCost(double rowCount, double expressionRowCount, List<Long> fragmentStateBytes) {
     private static final double LARGE_ROW_COUNT = 20e6;
     private static final long LARGE_STATE_BYTES = 16 << 20;
     private static final int NODE_SHARE_DIVISOR = 4;
@@ -33,15 +34,15 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
     public static QueryCost estimateCost(PlannedQuery query) {
         double rowCount = 0;
         for (ScanFiles scan : query.scans()) {
-            for (DataFile file : scan.files()) {
-                rowCount += (double) file.rowCount();
-            }
+            rowCount += countRows(scan);
         }
+        double expressionRowCount = 0;
         List<Long> fragmentStateBytes = new ArrayList<>();
         for (Fragment fragment : query.plan().fragments()) {
             double stateBytes = 0;
             for (PlanNode node : PlanTraversal.listNodes(fragment.root())) {
                 rowCount += query.estimatedRowCounts().getOrDefault(node, 0.0);
+                expressionRowCount += estimateExpressionCost(query, node);
                 stateBytes += switch (node) {
                     case PlanNode.Aggregate aggregate
                     when aggregate.step() != PlanNode.AggregateStep.PARTIAL -> estimateBytes(query, node);
@@ -55,7 +56,7 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
             fragmentStateBytes.add(
                     (long) Math.min(MAX_STATE_BYTES, Math.max(stateBytes, (double) fragment.estimatedInputBytes())));
         }
-        return new QueryCost(rowCount, fragmentStateBytes);
+        return new QueryCost(rowCount, expressionRowCount, fragmentStateBytes);
     }
 
     /** Returns the estimated state on a node that runs fragmentIds. nodeCounts gives the nodes of a fragment id. */
@@ -81,7 +82,22 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
                 || (double) resources.getRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
     }
 
+    /**
+     * Whether the query runs in the long lane from its start. Expressions count here but not for permits, since they hold
+     * no memory, and since a dictionary or a selective filter can make their estimate far too high.
+     *
+     * @param nodeCount the nodes of the attempt
+     */
+    public static boolean isBackground(ResourceRequest resources, int nodeCount) {
+        return PermitServer.isReserved(resources.getAdmission())
+                || (double) resources.getExpressionRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
+    }
+
     public boolean isLarge() {
+        return rowCount + expressionRowCount >= LARGE_ROW_COUNT || hasLargeData();
+    }
+
+    private boolean hasLargeData() {
         long stateBytes = 0;
         for (long byteCount : fragmentStateBytes) {
             stateBytes += byteCount;
@@ -100,11 +116,31 @@ public record QueryCost(double rowCount, List<Long> fragmentStateBytes) {
             request.setAdmission(admission)
                     .setPermitId(ThreadLocalRandom.current().nextLong())
                     .setRowCount((long) rowCount)
-                    .setIsUnderestimated(!isLarge())
+                    .setExpressionRowCount((long) expressionRowCount)
+                    .setIsUnderestimated(admission != Admission.OPTIMISTIC && !hasLargeData())
                     .setSizeClass((int) Math.log10(Math.clamp(rowCount, 1, 1e18)))
                     .addAllFragmentStateBytes(fragmentStateBytes);
         }
         return request.build();
+    }
+
+    private static double countRows(ScanFiles scan) {
+        double rowCount = 0;
+        for (DataFile file : scan.files()) {
+            rowCount += (double) file.rowCount();
+        }
+        return rowCount;
+    }
+
+    private static double estimateExpressionCost(PlannedQuery query, PlanNode node) {
+        if (node instanceof PlanNode.TableScan scan) {
+            int cost = ExpressionCost.estimateCost(scan);
+            return cost == 0 ? 0 : cost * countRows(query.scans().get(scan.scanId()));
+        }
+        return node instanceof PlanNode.Unary unary
+                ? ExpressionCost.estimateCost(unary)
+                        * query.estimatedRowCounts().getOrDefault(unary.input(), 0.0)
+                : 0;
     }
 
     /** A write holds its rows several times over: as input, decoded, buffered and encoded. */

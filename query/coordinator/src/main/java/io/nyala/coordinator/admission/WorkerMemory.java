@@ -16,9 +16,17 @@ import java.util.stream.Stream;
  * @param messages large protocol messages, which wait for it
  * @param statements the syntax trees of large statements, which wait for it
  * @param sessions prepared statements and buffered inserts
+ * @param decoders the input that running COPY statements are decoding; beyond it they do not read ahead
+ * @param caches Parquet footers and the checksums of imported files; it is not enforced, since each cache bounds itself
  */
 public record WorkerMemory(
-        MemoryQuota inboxes, MemoryQuota results, MemoryQuota messages, MemoryQuota statements, MemoryQuota sessions) {
+        MemoryQuota inboxes,
+        MemoryQuota results,
+        MemoryQuota messages,
+        MemoryQuota statements,
+        MemoryQuota sessions,
+        MemoryQuota decoders,
+        MemoryQuota caches) {
     public static WorkerMemory createQuotas(MemoryPool pool) {
         long poolBytes = pool.getLimitBytes();
         return new WorkerMemory(
@@ -26,12 +34,14 @@ public record WorkerMemory(
                 new MemoryQuota(pool, "results", poolBytes / 8),
                 new MemoryQuota(pool, "messages", poolBytes / 8),
                 new MemoryQuota(pool, "statements", poolBytes / 2),
-                new MemoryQuota(pool, "sessions", poolBytes / 8));
+                new MemoryQuota(pool, "sessions", poolBytes / 8),
+                new MemoryQuota(pool, "decoders", poolBytes / 8),
+                new MemoryQuota(pool, "caches", poolBytes));
     }
 
     /** Returns the bytes in use by quota name. */
     public Map<String, Long> getUsedBytes() {
-        return Stream.of(inboxes, results, messages, statements, sessions)
+        return Stream.of(inboxes, results, messages, statements, sessions, decoders, caches)
                 .collect(Collectors.toMap(MemoryQuota::getName, MemoryQuota::getUsedBytes));
     }
 

@@ -34,13 +34,18 @@ final class AdmittedQuery {
     /** Short queries need no permit, so they can displace an exclusive one until they have been restarted themselves. */
     private static final int MAX_RESTART_COUNT = 5;
 
-    /** What the queries of one coordinator share. */
+    /**
+     * What the queries of one coordinator share.
+     *
+     * @param poolBytes the size of this worker's memory pool; the other workers are assumed to be alike
+     */
     record Services(
             RpcTransport transport,
             AttemptRuntime runtime,
             AdmissionController admission,
             CongestionMonitor congestion,
-            AtomicInteger queuedCount) {}
+            AtomicInteger queuedCount,
+            long poolBytes) {}
 
     private final Services services;
     private final QueryEnvironment environment;
@@ -90,6 +95,9 @@ final class AdmittedQuery {
                         .map(Participant::getWorker)
                         .toList());
             }
+            if (isExpectedToSpill(request, schedule)) {
+                supervisor.disableHedging();
+            }
             supervisor.startQuery(schedule);
             return awaitResult(supervisor, request.query().plan());
         }
@@ -133,6 +141,13 @@ final class AdmittedQuery {
             supervisor.pollProgress().ifPresent(sample -> query.recordProgress(plan, sample));
             thread.awaitEvents(supervisor.getTickNanos());
         }
+    }
+
+    /** A second attempt of such a query would take half of the memory and disk time of the first, for as long as it runs. */
+    private boolean isExpectedToSpill(QueryRequest request, Schedule schedule) {
+        return request.resources().getAdmission() != Admission.NONE
+                && estimateNodeBytes(request, schedule).values().stream()
+                        .anyMatch(stateBytes -> stateBytes > services.poolBytes());
     }
 
     /** Whether every worker of schedule is still available, in the same incarnation, after a wait. */

@@ -7,6 +7,7 @@ import io.nyala.coordinator.admission.AdmissionController;
 import io.nyala.coordinator.admission.CongestionMonitor;
 import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.admission.PermitServer;
+import io.nyala.coordinator.admission.QueryCost;
 import io.nyala.coordinator.admission.WorkerMemory;
 import io.nyala.coordinator.history.TrackedQuery;
 import io.nyala.coordinator.spool.SpoolDirectory;
@@ -68,9 +69,7 @@ public final class QueryRunner {
                 (fragments, assignment) -> permits.startAttempt(
                         assignment,
                         () -> engine.startQuery(
-                                attachCache(fragments, assignment),
-                                assignment.context(),
-                                getShare(assignment.resources()))),
+                                attachCache(fragments, assignment), assignment.context(), getShare(assignment))),
                 new ExchangeService(transport, memory.createExchangeMemory(engine::getRunningQueryCount)),
                 loadMeter::recordDemand,
                 Thread::startVirtualThread));
@@ -78,8 +77,8 @@ public final class QueryRunner {
         this.spools = spools;
         AdmissionController admission = new AdmissionController(
                 MonotonicClock.SYSTEM, processorCount, () -> LoadMeter.isClusterSaturated(membership.getView()));
-        this.admissionServices =
-                new AdmittedQuery.Services(transport, runtime, admission, congestion, new AtomicInteger());
+        this.admissionServices = new AdmittedQuery.Services(
+                transport, runtime, admission, congestion, new AtomicInteger(), engine.getMemoryLimitBytes());
         membership.setLoadSupplier(this::updateLoads);
     }
 
@@ -149,11 +148,11 @@ public final class QueryRunner {
                         .toList();
     }
 
-    /** A query that had to wait for its permits runs in the long lane from its start. */
-    private static QueryShare getShare(ResourceRequest resources) {
+    private static QueryShare getShare(NodeAssignment assignment) {
+        ResourceRequest resources = assignment.resources();
         return new QueryShare(
                 resources.getRoleId(),
-                PermitServer.isReserved(resources.getAdmission()),
+                QueryCost.isBackground(resources, assignment.nodeCount()),
                 resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes());
     }
 

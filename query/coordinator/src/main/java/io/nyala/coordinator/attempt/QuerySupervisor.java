@@ -55,6 +55,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private @Nullable PendingRetry pendingRetry;
     private @Nullable Attempt winner;
     private long profileDeadlineNanos;
+    private boolean isHedgingDisabled;
     private int attemptCount;
     private int nodeCount;
     private long lastSilenceNanos;
@@ -76,6 +77,11 @@ public final class QuerySupervisor implements AutoCloseable {
                 request.query().plan(),
                 scanId -> request.query().scans().get(scanId).files(),
                 runtime.createSchedulingInput(request, exclusions, environment.random()));
+    }
+
+    /** Starts no attempt beside a running one. Backup scans and retries remain. */
+    void disableHedging() {
+        isHedgingDisabled = true;
     }
 
     /** Starts the first attempt. */
@@ -226,7 +232,7 @@ public final class QuerySupervisor implements AutoCloseable {
     }
 
     private void hedgeIfLate(Attempt attempt) {
-        if (!hasAttemptForHedge()) {
+        if (isHedgingDisabled || !hasAttemptForHedge()) {
             return;
         }
         LatenessDetector.LateNodes lateNodes = attempt.checkLateness();

@@ -3,6 +3,8 @@ package io.nyala.coordinator.copy;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.spool.InputSpool;
+import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.execution.memory.QuotaCharge;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.TableMetadata;
@@ -32,6 +34,9 @@ public final class CopyReader implements CopyInput {
     /** With this much input in the spool, reading a chunk waits for the client only if a row is very long. */
     private static final long MIN_BUFFERED_BYTES = 8 << 20;
 
+    /** A chunk is held as input and as vectors, in which a short number takes 8 bytes. */
+    private static final int HEAP_BYTES_PER_INPUT_BYTE = 3;
+
     private record PendingChunk(int sizeBytes, CompletableFuture<Batch> batch) {}
 
     private final InputSpool spool;
@@ -41,6 +46,7 @@ public final class CopyReader implements CopyInput {
     private final Supplier<RowDecoder> decoderFactory;
     private final Queue<RowDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
     private final Queue<PendingChunk> chunks = new ArrayDeque<>();
+    private final QuotaCharge charge;
     private long pendingBytes;
     private int previousChunkBytes;
     private CopyOptions.Header pendingHeader;
@@ -51,7 +57,9 @@ public final class CopyReader implements CopyInput {
             CopyOptions options,
             TableMetadata table,
             List<Column> inputColumns,
+            MemoryQuota quota,
             EvaluationContext context) {
+        charge = new QuotaCharge(quota);
         this.spool = spool;
         this.table = table;
         input = new InputBuffer(spool.openStream());
@@ -92,17 +100,25 @@ public final class CopyReader implements CopyInput {
             throw new NoSuchElementException();
         }
         PendingChunk chunk = chunks.remove();
-        pendingBytes -= chunk.sizeBytes;
+        addPendingBytes(-chunk.sizeBytes);
         return Futures.awaitResult(chunk.batch);
     }
 
     /** The pending tasks end by themselves within milliseconds. */
     @Override
-    public void close() {}
+    public void close() {
+        charge.close();
+    }
+
+    private void addPendingBytes(long deltaBytes) {
+        pendingBytes += deltaBytes;
+        charge.setBytes(HEAP_BYTES_PER_INPUT_BYTE * pendingBytes);
+    }
 
     private boolean canReadAhead() {
         return chunks.size() < MAX_PENDING_CHUNK_COUNT
                 && pendingBytes < MAX_PENDING_BYTES
+                && !charge.isQuotaFull()
                 && spool.isBuffered(MIN_BUFFERED_BYTES);
     }
 
@@ -130,7 +146,7 @@ public final class CopyReader implements CopyInput {
                 BytesVector rows = builder.build();
                 int sizeBytes = rows.starts()[rowCount - 1] + rows.lengths()[rowCount - 1];
                 previousChunkBytes = Math.min(sizeBytes, MAX_CHUNK_BYTES);
-                pendingBytes += sizeBytes;
+                addPendingBytes(sizeBytes);
                 // A short input gains nothing from another thread.
                 chunks.add(new PendingChunk(
                         sizeBytes,

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.copy;
 
 import io.nyala.coordinator.spool.SpoolDirectory;
+import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.storage.FileStore;
 
 /**
@@ -8,4 +9,4 @@ import io.nyala.storage.FileStore;
  *
  * @param decoderBytes the memory for the pages and dictionaries of the columns that are read together
  */
-public record UploadResources(FileStore store, SpoolDirectory spools, long decoderBytes) {}
+public record UploadResources(FileStore store, SpoolDirectory spools, MemoryQuota decoderQuota, long decoderBytes) {}

@@ -3,6 +3,7 @@ package io.nyala.coordinator.copy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.coordinator.spool.SpoolFile;
+import io.nyala.execution.memory.QuotaCharge;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.ColumnChunk;
 import io.nyala.parquet.footer.FileColumn;
@@ -60,6 +61,7 @@ final class WideFileReader implements AutoCloseable {
     private final Iterator<RowGroup> rowGroups;
     private final List<Source> sources;
     private final long limitBytes;
+    private final QuotaCharge charge;
     private final SpoolFile file;
     /** For each column, where its next vector starts. A vector is stored as its length and its encoding. */
     private final long[] positions;
@@ -81,6 +83,7 @@ final class WideFileReader implements AutoCloseable {
         this.rowGroups = rowGroups.iterator();
         this.sources = sources;
         limitBytes = resources.decoderBytes();
+        charge = new QuotaCharge(resources.decoderQuota());
         file = resources.spools().createFile();
         positions = new long[sources.size()];
     }
@@ -102,6 +105,7 @@ final class WideFileReader implements AutoCloseable {
 
     @Override
     public void close() {
+        charge.close();
         file.close();
     }
 
@@ -114,12 +118,15 @@ final class WideFileReader implements AutoCloseable {
             readers.forEach(reader -> reader.openRowGroup(input, rowGroup, true));
             batchRowCount = BatchFileReader.computeBatchRowCount(rowGroup, readers);
             stepRowCount = batchRowCount * Math.clamp(STEP_BYTES / estimateRowBytes(rowGroup) / batchRowCount, 1, 64);
+            // One step is decoded while the previous one is consumed.
+            charge.setBytes(bufferBytes + 2 * estimateRowBytes(rowGroup) * Math.min(stepRowCount, rowGroup.rowCount()));
             nextRow = 0;
             endRow = rowGroup.rowCount();
             startStep();
             return;
         }
         readers = List.of();
+        charge.setBytes(PAGES_PER_COLUMN * PAGE_BYTES + STEP_BYTES);
         batchRowCount = BatchFileReader.computeBatchRowCount(rowGroup, createReaders());
         long position = 0;
         for (int index = 0; index < positions.length; index++) {

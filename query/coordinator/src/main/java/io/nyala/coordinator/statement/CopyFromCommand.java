@@ -66,7 +66,13 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
                 context,
                 writer,
                 beginInput(context, options.isBinary(), columns.size()),
-                input -> new CopyReader(input, options, table, columns, evaluationContext),
+                input -> new CopyReader(
+                        input,
+                        options,
+                        table,
+                        columns,
+                        context.getSession().getServices().memory().decoders(),
+                        evaluationContext),
                 TEXT_BYTES_PER_VALUE * columns.size())) {
             return write.writeInput();
         }
@@ -80,6 +86,7 @@ record CopyFromCommand(Statement.CopyFrom copy) implements Command {
         UploadResources resources = new UploadResources(
                 services.fileStore(),
                 services.runner().getSpools(),
+                services.memory().decoders(),
                 services.queryMemoryBytes() / DECODER_MEMORY_DIVISOR);
         EvaluationContext evaluationContext = context.getScope().evaluationContext();
         List<Column> columns = table.getColumns();

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One instance of a scan: takes pieces from the shared queue, opens their files, and reads their row groups. */
 final class ScanSource implements Source {
+    private static final long MIN_EAGERLY_CHARGED_BYTES = 8 << 20;
+
     private final ScanQueue queue;
     private final FileStore store;
     private final ScanProgram program;
@@ -57,7 +59,9 @@ final class ScanSource implements Source {
                     nextRowIndex += rowGroups.remove().rowCount();
                 }
             }
-            return getScanner().hasRows() ? getScanner().readBatch() : null;
+            Batch batch = getScanner().hasRows() ? getScanner().readBatch() : null;
+            chargeLargePages();
+            return batch;
         } catch (PendingReadException e) {
             pendingRead = e.getFuture();
             diskWaitCount++;
@@ -137,6 +141,14 @@ final class ScanSource implements Source {
         pendingFile = null;
         getScanner().openFile(split, file);
         return file;
+    }
+
+    /** Otherwise pages are charged when the next piece is opened, which a scan that waits for its consumer does not reach. */
+    private void chargeLargePages() {
+        long pageBytes = getScanner().getRetainedBytes();
+        if (pageBytes >= MIN_EAGERLY_CHARGED_BYTES && reservation != null) {
+            reservation.setBytes(pageBytes);
+        }
     }
 
     private void closeFile() {

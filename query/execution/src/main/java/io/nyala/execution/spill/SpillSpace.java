@@ -3,6 +3,7 @@ package io.nyala.execution.spill;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.storage.StorageErrors;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BatchCodec;
 import java.io.IOException;
@@ -224,7 +225,7 @@ public final class SpillSpace implements AutoCloseable {
 
     private NyalaException createIoError(String action, IOException cause) {
         return new NyalaException(
-                SqlState.IO_ERROR,
+                StorageErrors.getSqlState(cause),
                 "cannot %s a spill file in %s: %s".formatted(action, manager.config.directory(), cause),
                 cause);
     }

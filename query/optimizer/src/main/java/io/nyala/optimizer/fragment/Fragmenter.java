@@ -165,8 +165,7 @@ public final class Fragmenter {
                 distributePlan(expand.input())
                         .addOperator(expand)
                         .renamePartitioning(expand.outputs(), expand.projections());
-            case Window window ->
-                groupPlan(window.input(), window.partitionBy(), preferredKeys).addOperator(window);
+            case Window window -> distributeWindowInput(window, preferredKeys).addOperator(window);
             case Sort sort -> distributeSort(sort);
             case TopN topN -> distributeTopN(topN);
             case Limit limit
@@ -186,6 +185,17 @@ public final class Fragmenter {
             case Unnest _, Project _, SecurityBarrier _ ->
                 distributePlan(node.input()).addOperator(node);
         };
+    }
+
+    private Distribution distributeWindowInput(Window window, List<Column> preferredKeys) {
+        if (!window.partitionBy().isEmpty()) {
+            return groupPlan(window.input(), window.partitionBy(), preferredKeys);
+        }
+        Sort sort = new Sort(window.input(), window.orderBy());
+        Distribution input = distributePlan(window.input());
+        return prefersMerge(sort, sort.keys(), input)
+                ? mergeSortedRows(sort, sort.keys(), input)
+                : builder.gatherRows(input, estimator.estimateNode(window.input()));
     }
 
     private Distribution distributeSort(Sort sort) {

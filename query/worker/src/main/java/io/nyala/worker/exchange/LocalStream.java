@@ -1,6 +1,7 @@
 package io.nyala.worker.exchange;
 
 import com.google.protobuf.ByteString;
+import io.nyala.execution.buffer.Batches;
 import io.nyala.vector.Batch;
 import java.util.function.Supplier;
 
@@ -29,7 +30,8 @@ final class LocalStream extends OutboundStream {
             return;
         }
         long estimatedBytes = (long) batch.rowCount() * ESTIMATED_VALUE_BYTES * Math.max(1, batch.columns().length);
-        long byteCount = Math.max(estimatedBytes, batch.getRetainedBytes() / 8);
+        long byteCount =
+                Math.max(Math.max(estimatedBytes, Batches.getNominalBytes(batch)), batch.getRetainedBytes() / 8);
         synchronized (this) {
             totalBatchCount++;
             consumeCredit(byteCount);

@@ -73,7 +73,7 @@ class OverloadTest {
                 List.of("nyala_permits", "nyala_queued_queries", "nyala_spool_bytes", "nyala_query_memory_bytes")) {
             waitForZero(series);
         }
-        for (String quota : List.of("inboxes", "results", "messages", "statements", "sessions")) {
+        for (String quota : List.of("inboxes", "results", "messages", "statements", "sessions", "decoders")) {
             waitForZero("nyala_buffer_memory_bytes{quota=\"" + quota + "\"}");
         }
         assertThat(listIncarnations()).isEqualTo(incarnations);
@@ -85,6 +85,15 @@ class OverloadTest {
     void queriesThatEachFitAloneAllSucceed() {
         runClients(
                 connection -> assertThat(queryValue(connection, GROUPING_QUERY)).isEqualTo("1000000"));
+    }
+
+    @Test
+    void cachedFootersAreChargedToThePool() throws SQLException {
+        cluster.executeSql(0, GROUPING_QUERY);
+        waitUntil(
+                "a footer is charged",
+                () -> cluster.getWorkerNames().stream()
+                        .anyMatch(name -> cluster.readMetric(name, "nyala_buffer_memory_bytes{quota=\"caches\"}") > 0));
     }
 
     /** The optimizer expects a short query, and the state of one group cannot be spilled. */
