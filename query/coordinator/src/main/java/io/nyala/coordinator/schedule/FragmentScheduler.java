@@ -1,6 +1,7 @@
 package io.nyala.coordinator.schedule;
 
 import io.nyala.common.NyalaException;
+import io.nyala.coordinator.cache.FileAffinity;
 import io.nyala.coordinator.schedule.Schedule.ReplicatedFile;
 import io.nyala.metadata.DataFile;
 import io.nyala.optimizer.tree.PlanProperties;
@@ -31,6 +32,9 @@ public final class FragmentScheduler {
 
     private static final int MAX_HOT_SCAN_FILE_COUNT = 40;
     private static final double RECEIVED_BYTE_NANOS = 4;
+    /** Merging a file's cached aggregate states takes about this share of the time of its scan. */
+    private static final double CACHED_WORK_SHARE = 0.1;
+
     private static final double ROUTED_ROW_NANOS = 20;
 
     private final List<Fragment> fragments;
@@ -178,12 +182,22 @@ public final class FragmentScheduler {
                     && isLargeCluster()
                     && input.exclusions().isEmpty();
             double routedRowNanos = estimateRoutedRowNanos(scan, files);
+            FileAffinity affinity = input.affinitiesByScanId().get(scan.scanId());
             for (DataFile file : files) {
                 double workNanos = (ScanCost.estimateNanos(
                                         1, file.rowCount(), scan.columns().size())
                                 + routedRowNanos * (double) file.rowCount())
                         / input.processorCount();
-                Participant node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy);
+                Participant node = affinity == null ? null : chooser.findStateHolder(file, affinity);
+                if (node == null) {
+                    node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy);
+                } else {
+                    workNanos *= CACHED_WORK_SHARE;
+                    chooser.addWork(node, workNanos);
+                }
+                if (affinity != null) {
+                    affinity.recordAssignment(file.fileId(), node.worker.name());
+                }
                 node.filesByScanId
                         .computeIfAbsent(scan.scanId(), _ -> new ArrayList<>())
                         .add(file);
