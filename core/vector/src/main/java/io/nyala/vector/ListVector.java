@@ -28,15 +28,21 @@ public record ListVector(FlatVector elements, int[] starts, int[] lengths, boole
         return new ListVector(newElements, starts, lengths, nulls, size);
     }
 
-    /** Returns the first rowCount lists, with ranges that follow each other and cover the elements. NULL has length 0. */
-    public ListVector compactElements(int rowCount) {
+    /** Whether the ranges follow each other and cover the elements, and NULL has length 0. */
+    public boolean isCompact() {
         long elementCount = 0;
-        boolean isCompact = rowCount == size;
-        for (int row = 0; row < rowCount; row++) {
-            isCompact &= getLength(row) == lengths[row] && (lengths[row] == 0 || starts[row] == elementCount);
-            elementCount += getLength(row);
+        int differences = 0;
+        for (int row = 0; row < size; row++) {
+            differences |=
+                    (getLength(row) ^ lengths[row]) | ((starts[row] ^ (int) elementCount) & (-lengths[row] >> 31));
+            elementCount += lengths[row];
         }
-        if (isCompact && elementCount == elements.size()) {
+        return differences == 0 && elementCount == elements.size();
+    }
+
+    /** Returns the first rowCount lists in a vector that isCompact. */
+    public ListVector compactElements(int rowCount) {
+        if (rowCount == size && isCompact()) {
             return this;
         }
         int[] newLengths = new int[rowCount];
@@ -113,5 +119,19 @@ public record ListVector(FlatVector elements, int[] starts, int[] lengths, boole
     @Override
     public long getRetainedBytes() {
         return 80 + starts.length * 9L + elements.getRetainedBytes();
+    }
+
+    @Override
+    public long estimateCopyBytes(int firstRow, int rowCount) {
+        long byteCount = 9L * rowCount;
+        for (int row = firstRow, endRow = firstRow + rowCount; row < endRow; ) {
+            int start = starts[row];
+            int end = start + getLength(row++);
+            while (row < endRow && starts[row] == end) {
+                end += getLength(row++);
+            }
+            byteCount += NestedValues.estimateCopyBytes(elements, start, end - start);
+        }
+        return byteCount;
     }
 }

@@ -1,6 +1,6 @@
 package io.nyala.vector;
 
-/** Orders and hashes the rows of nested vectors without boxing them. */
+/** Orders, hashes and measures the rows of nested vectors without boxing them. */
 public final class NestedValues {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -34,6 +34,24 @@ public final class NestedValues {
             }
         }
         return hash;
+    }
+
+    /** Like NestedVector.estimateCopyBytes, for any vector. */
+    static long estimateCopyBytes(FlatVector vector, int firstRow, int rowCount) {
+        if (vector instanceof NestedVector nested) {
+            return nested.estimateCopyBytes(firstRow, rowCount);
+        }
+        long byteCount = (vector instanceof Int128Vector ? 17L : 9L) * rowCount;
+        if (vector instanceof BytesVector strings) {
+            for (int row = firstRow; row < firstRow + rowCount; row++) {
+                byteCount += strings.lengths()[row];
+            }
+        } else if (vector instanceof ObjectVector objects) {
+            for (int row = firstRow; row < firstRow + rowCount; row++) {
+                byteCount += ObjectVector.estimateValueBytes(objects.values()[row]);
+            }
+        }
+        return byteCount;
     }
 
     /** See Values.compareRows. */

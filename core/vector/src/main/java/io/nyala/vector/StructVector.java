@@ -45,4 +45,13 @@ public record StructVector(FlatVector[] fields, boolean @Nullable [] nulls, int 
         }
         return byteCount;
     }
+
+    @Override
+    public long estimateCopyBytes(int firstRow, int rowCount) {
+        long byteCount = rowCount;
+        for (FlatVector field : fields) {
+            byteCount += NestedValues.estimateCopyBytes(field, firstRow, rowCount);
+        }
+        return byteCount;
+    }
 }

@@ -16,6 +16,8 @@ import java.util.NoSuchElementException;
  */
 public final class BatchSplitter implements Iterator<Batch> {
     private static final long MAX_SLICE_BYTES = 4 << 20;
+    /** Nested rows are measured in steps, since each may refer to the same long array. */
+    private static final int MEASURED_ROW_COUNT = 128;
 
     private final Batch batch;
     private final List<Vector> wideColumns = new ArrayList<>();
@@ -46,8 +48,11 @@ public final class BatchSplitter implements Iterator<Batch> {
                         ? maxBytes
                         : Batches.getStringBytes(column);
             } else if (isNested(column)) {
-                for (int row = 0; row < batch.rowCount() && byteCount <= MAX_SLICE_BYTES; row++) {
-                    byteCount += getValueBytes(column, row);
+                int stepRowCount = column instanceof NestedVector ? MEASURED_ROW_COUNT : 1;
+                for (int row = 0; row < batch.rowCount() && byteCount <= MAX_SLICE_BYTES; row += stepRowCount) {
+                    byteCount += ((NestedVector) Batches.getValues(column))
+                            .estimateCopyBytes(
+                                    Batches.getValueIndex(column, row), Math.min(stepRowCount, batch.rowCount() - row));
                 }
             }
         }

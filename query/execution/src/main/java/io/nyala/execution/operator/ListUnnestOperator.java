@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Unnests arrays and maps by gathering their elements, without a step per input row and call. */
 public final class ListUnnestOperator implements Operator {
+    /** An input batch with up to this many elements gives one output batch, which may share their vectors. */
+    private static final int MAX_OUTPUT_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
+
     private final PlanNode.Unnest node;
     private final int[] passedIndexes;
     private final Projection argumentProjection;
@@ -70,22 +73,32 @@ public final class ListUnnestOperator implements Operator {
             return null;
         }
         long remainingCount = -emittedRowCount;
-        for (int row = inputRow; row < maxLengths.length && remainingCount < Batch.TARGET_ROW_COUNT; row++) {
+        for (int row = inputRow; row < maxLengths.length && remainingCount <= MAX_OUTPUT_ROW_COUNT; row++) {
             remainingCount += maxLengths[row];
         }
-        int rowCount = (int) Math.min(remainingCount, Batch.TARGET_ROW_COUNT);
+        int rowCount = (int) Math.min(remainingCount, MAX_OUTPUT_ROW_COUNT);
+        boolean isWholeBatch = inputRow == 0 && emittedRowCount == 0 && rowCount == remainingCount;
         if (rowCount == 0) {
             inputRow = input.rowCount();
             return null;
         }
-        int[] inputRows = new int[rowCount];
-        int[] offsets = new int[rowCount];
-        advanceRows(inputRows, offsets);
+        boolean sharesElements = isWholeBatch
+                && Arrays.stream(arguments).allMatch(lists -> lists.elements().size() == rowCount && lists.isCompact());
+        boolean needsPositions = !sharesElements || passedIndexes.length > 0 || node.ordinality() != null;
+        int[] inputRows = new int[needsPositions ? rowCount : 0];
+        int[] offsets = new int[inputRows.length];
+        if (needsPositions) {
+            advanceRows(inputRows, offsets);
+        } else {
+            inputRow = input.rowCount();
+        }
         List<Vector> columns = new ArrayList<>(
                 Arrays.asList(Batches.gatherColumns(Batches.selectColumns(input, passedIndexes), inputRows, rowCount)));
         for (int index = 0; index < arguments.length; index++) {
             DataType type = node.calls().get(index).arguments().getFirst().type();
-            FlatVector elements = gatherElements(arguments[index], type.getElementType(), inputRows, offsets);
+            FlatVector elements = sharesElements
+                    ? arguments[index].elements()
+                    : gatherElements(arguments[index], type.getElementType(), inputRows, offsets);
             columns.addAll(
                     type.kind() == TypeKind.MAP && elements instanceof StructVector entries
                             ? List.of(entries.getField(0), entries.getField(1))

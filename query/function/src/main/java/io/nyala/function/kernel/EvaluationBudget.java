@@ -8,6 +8,7 @@ import io.nyala.function.EvaluationMonitor;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.NestedVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import java.util.function.Supplier;
@@ -120,11 +121,14 @@ public final class EvaluationBudget {
             }
             addResultBytes(2 * byteCount);
         } else if (values instanceof NestedVector nested) {
-            long byteCount = 0;
-            for (int index = 0; index < rowCount; index++) {
-                byteCount += nested.estimateCopyBytes(rows[index], 1);
+            // Charging in steps ends the measuring early if many rows share a long array.
+            int stepRowCount = RowRanges.isSequence(rows) ? 128 : 1;
+            EvaluationBudget budget = getCurrent();
+            for (int index = 0; index < rowCount; index += stepRowCount) {
+                budget.resultBytes +=
+                        2 * nested.estimateCopyBytes(rows[index], Math.min(stepRowCount, rowCount - index));
+                budget.growReservation();
             }
-            addResultBytes(2 * byteCount);
         }
     }
 

@@ -85,6 +85,13 @@ final class ArrayFunctions {
                 .markInternal()
                 .acceptNulls()
                 .bindKernel(QuantifiedKernel::new);
+        FUNCTIONS
+                .declare(
+                        "$aggregate_elements(T[], text) any",
+                        "(SELECT aggregate(element) FROM unnest(array) AS element).")
+                .markInternal()
+                .acceptNulls()
+                .bindKernel(ElementAggregateKernel::new);
     }
 
     private static void declareMeasures() {

@@ -40,7 +40,7 @@ public enum FunctionFamily {
     DATETIME_FIELD("Date and time fields", "extract $elapsed_seconds date_part date_trunc date_bin $round_seconds"),
     FORMATTING("Formatting", "to_char to_date to_timestamp to_number format pg_size_pretty pg_size_bytes"),
     ARRAY("Arrays", """
-            $array $row $field $subscript $slice $any || @> <@ && cardinality array_length array_upper array_lower \
+            $array $row $field $subscript $slice $any $aggregate_elements || @> <@ && cardinality array_length array_upper array_lower \
             array_ndims array_dims array_cat array_append array_prepend array_remove array_replace trim_array \
             array_to_string array_position array_positions unnest generate_subscripts _pg_expandarray array_fill \
             width_bucket"""),

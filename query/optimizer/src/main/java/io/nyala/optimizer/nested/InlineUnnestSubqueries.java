@@ -17,9 +17,11 @@ import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.AggregateCall;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Project;
@@ -28,18 +30,23 @@ import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.DataType;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates two kinds of subquery on the elements of an array within each row: LEFT JOIN unnest(...) ON true, and an
- * EXISTS or IN that compares the elements with one value. Decorrelation would join on the whole arrays.
+ * Evaluates three kinds of subquery on the elements of an array within each row: LEFT JOIN unnest(...) ON true, a plain
+ * aggregate, and an EXISTS or IN that compares the elements with one value. Decorrelation would join on the arrays.
  */
 public final class InlineUnnestSubqueries implements OptimizerRule {
     /** Inlining a chain of projections could grow an expression exponentially. */
     private static final int MAX_INLINED_NODE_COUNT = 100;
+
+    /** Their state has a small, fixed size. */
+    private static final Set<String> INLINED_AGGREGATES =
+            Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or");
 
     /** A subquery that filters and projects the rows of unnest. The expressions use its outputs and outer columns. */
     private record ElementQuery(Unnest unnest, List<Expression> conjuncts, Map<Column, Expression> outputs) {}
@@ -57,6 +64,12 @@ public final class InlineUnnestSubqueries implements OptimizerRule {
     }
 
     private PlanNode rewriteJoin(DependentJoin join) {
+        PlanNode aggregated = join.mark() == null && join.condition().equals(Literal.TRUE)
+                ? inlineAggregate(join.left(), join.right())
+                : null;
+        if (aggregated != null) {
+            return aggregated;
+        }
         ElementQuery query = findElementQuery(join.right());
         if (query == null || PlanProperties.findOuterReferences(query.unnest).isEmpty()) {
             return join;
@@ -79,6 +92,48 @@ public final class InlineUnnestSubqueries implements OptimizerRule {
                 ? new Coalesce(List.of(test, Literal.FALSE), DataType.BOOLEAN)
                 : new Case(List.of(createSizeTest(query.unnest)), List.of(test), Literal.FALSE, DataType.BOOLEAN);
         return Plans.appendColumns(join.left(), Map.of(mark, result));
+    }
+
+    /** Returns left with the outputs of subquery, or null unless that aggregates all elements of one array of left. */
+    private static @Nullable PlanNode inlineAggregate(PlanNode left, PlanNode subquery) {
+        if (subquery instanceof Project project) {
+            PlanNode input = inlineAggregate(left, project.input());
+            return input == null ? null : Plans.appendColumns(input, Plans.getAssignments(project));
+        }
+        if (!(subquery instanceof Aggregate aggregate) || !aggregate.keys().isEmpty()) {
+            return null;
+        }
+        ElementQuery query = findElementQuery(aggregate.input());
+        if (query == null
+                || !query.conjuncts.isEmpty()
+                || query.unnest.getOutputColumns().size() != 1
+                || PlanProperties.findOuterReferences(query.unnest).isEmpty()) {
+            return null;
+        }
+        SetCall unnest = query.unnest.calls().getFirst();
+        Map<Column, Expression> results = new LinkedHashMap<>();
+        for (AggregateCall call : aggregate.calls()) {
+            Expression path = call.arguments().size() == 1
+                    ? query.outputs.get(call.arguments().getFirst())
+                    : null;
+            if (path == null
+                    || !unnest.outputs().getFirst().equals(FieldPaths.findRoot(path))
+                    || !INLINED_AGGREGATES.contains(call.name())
+                    || call.filter() != null
+                    || call.isDistinct()
+                    || !call.orderBy().isEmpty()) {
+                return null;
+            }
+            Expression array = FieldPaths.replaceRoot(path, unnest.arguments().getFirst());
+            Column output = call.outputs().getFirst();
+            results.put(
+                    output,
+                    new Expression.Call(
+                            "$aggregate_elements",
+                            List.of(array, new Literal(call.name(), DataType.TEXT)),
+                            output.type()));
+        }
+        return Plans.appendColumns(left, results);
     }
 
     private static @Nullable ElementQuery findElementQuery(PlanNode node) {

@@ -68,7 +68,8 @@ final class OptimizerPasses {
             runIfEnabled(OptionalRule.INFER_PREDICATES, state -> new InferPredicates(state.getEvaluationContext()));
     private static final Pass SEPARATE_REPEATED_PLANS =
             runAlways(state -> new SeparateRepeatedPlans(state.sharedPlans(), state.getAllocator()));
-    private static final Pass PUSH_FIELDS = runAlways(state -> new PushFields(state.getAllocator()));
+    private static final Pass PUSH_FIELDS =
+            runIfEnabled(OptionalRule.PUSH_FIELDS, state -> new PushFields(state.getAllocator()));
     private static final Pass MERGE_PROJECTIONS = runAlways(_ -> new MergeProjections());
 
     /** Turns the analyzer's graph into trees. The other passes need trees. */
