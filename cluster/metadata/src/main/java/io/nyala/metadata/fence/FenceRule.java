@@ -25,7 +25,7 @@ public enum FenceRule {
     WORKER_KEEPS_FORKED_HISTORY,
     /** A catalog leader never replaces its metadata by a history that lacks one of its commits. */
     LEADER_KEEPS_FORKED_HISTORY,
-    /** The files that a commit removes are deleted only after a majority of the witnesses has that commit. */
+    /** The files that a commit removes are deleted only after a majority of the witnesses has that commit, and its purge. */
     PURGE_WAITS_FOR_WITNESSES,
     /** The files of an aborted write are deleted only after a sync commit that follows the abort is acknowledged. */
     DELETION_WAITS_FOR_DURABLE_ABORT,

@@ -1,6 +1,7 @@
 package io.nyala.storage.maintenance;
 
 import io.nyala.health.MembershipService;
+import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.MetadataService;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.Scheduler;
@@ -10,6 +11,8 @@ import io.nyala.storage.transfer.ReplicaPins;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Runs the real FileDeleter in a simulated process, which must not block. It applies deletion records and reclaims
@@ -20,25 +23,38 @@ public final class SimulatedFileDeleter {
 
     private SimulatedFileDeleter() {}
 
+    /** @param waitsForDurablePurge false plants the worker's half of the defect that PURGE_WAITS_FOR_WITNESSES prevents */
     @SuppressWarnings("NullAway")
     public static void start(
-            RpcTransport process, MembershipService membership, MetadataService metadata, ReplicaDirectory directory) {
+            RpcTransport process,
+            MembershipService membership,
+            MetadataService metadata,
+            ReplicaDirectory directory,
+            boolean waitsForDurablePurge) {
+        AtomicBoolean skipsWait = new AtomicBoolean();
         // reclaimFiles runs only after the real fence has passed, so its own blocking call returns the local snapshot.
         MetadataService fencedMetadata = (MetadataService) Proxy.newProxyInstance(
                 MetadataService.class.getClassLoader(),
                 new Class<?>[] {MetadataService.class},
-                (_, method, arguments) -> method.getName().equals("getFencedSnapshot")
-                        ? CompletableFuture.completedFuture(metadata.getSnapshot())
-                        : method.invoke(metadata, arguments));
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "getFencedSnapshot" -> CompletableFuture.completedFuture(metadata.getSnapshot());
+                    case String name
+                    when name.equals("waitUntilDurable") && skipsWait.get() -> CompletableFuture.completedFuture(null);
+                    default -> method.invoke(metadata, arguments);
+                });
         Scheduler scheduler = process.getScheduler();
         FileDeleter deleter = new FileDeleter(
                 new Peers(process, membership, fencedMetadata),
                 directory,
                 null,
                 new ReplicaPins(scheduler),
-                scheduler,
+                task -> (skipsWait.get() ? (Executor) Runnable::run : scheduler).execute(task),
                 scheduler);
-        metadata.setDeletionListener(deleter::submitDeletion);
+        metadata.setDeletionListener(deletion -> {
+            skipsWait.set(!waitsForDurablePurge && deletion instanceof FileDeletion.RemovedFiles);
+            deleter.submitDeletion(deletion);
+            skipsWait.set(false);
+        });
         scheduler.scheduleRepeating(
                 RECLAIM_INTERVAL,
                 () -> metadata.getFencedSnapshot(0, false).thenRun(() -> scheduler.execute(deleter::reclaimFiles)));

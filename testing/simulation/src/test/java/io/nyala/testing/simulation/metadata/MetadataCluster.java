@@ -25,7 +25,7 @@ final class MetadataCluster {
     final MembershipCluster membership;
     final SimulatedCatalog catalog;
     final long clusterId;
-    private final Set<FenceRule> rules;
+    final Set<FenceRule> rules;
     private final Map<String, SimulatedDisk> disks = new TreeMap<>();
     private final Map<String, WorkerMetadataService> services = new TreeMap<>();
 

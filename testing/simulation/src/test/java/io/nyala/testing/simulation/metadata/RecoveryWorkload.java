@@ -15,6 +15,7 @@ import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.maintenance.SimulatedFileDeleter;
@@ -105,7 +106,11 @@ final class RecoveryWorkload implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
         SimulatedFileDeleter.start(
-                cluster.network.getProcess(name), cluster.membership.getClient(name), service, directories.get(name));
+                cluster.network.getProcess(name),
+                cluster.membership.getClient(name),
+                service,
+                directories.get(name),
+                cluster.rules.contains(FenceRule.PURGE_WAITS_FOR_WITNESSES));
         appliedRows.put(name, listRows(service.getSnapshot()));
         service.addSnapshotListener(snapshot -> {
             Set<Long> rows = listRows(snapshot);
