@@ -4,6 +4,7 @@ import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 import static io.nyala.common.SqlState.NULL_VALUE_NOT_ALLOWED;
 
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.function.kernel.EvaluationBudget;
 import io.nyala.function.kernel.Row;
 import io.nyala.function.kernel.ValueLimits;
@@ -56,6 +57,9 @@ public final class FormatString {
             String widthText = specifier.widthIndex == 0 ? null : formatArgument(row, specifier.widthIndex);
             long width = widthText == null ? specifier.width : NumberText.parseInteger(widthText, TypeKind.INTEGER);
             String text = quoteValue(formatArgument(row, specifier.argumentIndex), specifier.type);
+            if (width == Integer.MIN_VALUE) {
+                throw new NyalaException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "width " + width + " is out of range");
+            }
             ValueLimits.checkTextLength(output.length() + Math.max(Math.abs(width), text.length()));
             int paddingLength = (int) Math.max(0, Math.abs(width) - text.codePointCount(0, text.length()));
             boolean isLeftAligned = specifier.isLeftAligned || width < 0;
