@@ -76,3 +76,18 @@ gaps are infinite dates, ranges and temporary tables. The corpus holds the `char
 
 The padding is not fixed. Keeping it needs a padded form of `bpchar` that every key, comparison and stored column trims, and
 refusing the mix would break `coalesce(code, 'unknown')`.
+
+## The order of a sorted subquery
+
+PostgreSQL passes rows on one at a time, and analysts rely on `array_agg` or `LIMIT` above a sorted subquery. One reported
+case lost that order because the aggregate's argument had a subquery. Of 14 written variants, 11 differed: subqueries in
+`WHERE`, `FILTER` and the select list, `unnest`, grouping sets, and window frames without `ORDER BY`. `ImpliedOrder` now
+carries the sort keys through these operators, and only where something above uses the order. Plans without a sorted
+subquery are unchanged. The random queries cannot find this kind, because they sort wherever the order matters.
+
+## Two more defects of PostgreSQL
+
+| Difference | Cause |
+|---|---|
+| A join on the key of `SELECT DISTINCT ON (k) k, generate_series(...)`, in schemas 41307 and 1042008 | PostgreSQL stops at the first match, as if `k` were unique. Without the join condition, or with `OFFSET 0`, it returns our rows. The generator now adds `OFFSET 0` |
+| `regexp_match('a', '((){1,1}?)*')`, in `FunctionDifferentialTest` with seed 11 and 40 samples | PostgreSQL drops the laziness of `{1,1}?` there. That seed still reports it |

@@ -40,7 +40,8 @@ none of this.
 | dbt | Temporary tables, `COMMENT ON`, and the views' rows in `pg_depend` |
 
 pg_dump cannot print `PARTITIONED BY`. Leaving the key out would let a dump restore into PostgreSQL unchanged, but a
-restore into Nyala would lose it silently. It is therefore a storage option, which PostgreSQL refuses by name.
+restore into Nyala would lose it silently. It is therefore a storage option, which PostgreSQL refuses by name. The same
+holds for structs and maps, which the catalog must list as `json` for the clients that reflect it.
 
 The package dbt-postgres could not be installed. dbt-core 1.11 ran instead with a minimal adapter, written to send the
 kinds of statement that the source of dbt-postgres shows. A project with a seed, views, tables below views, three

@@ -7,7 +7,9 @@ import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Statement;
 import io.nyala.parser.ast.Statement.ColumnDefinition;
 import io.nyala.parser.ast.Statement.CommitAction;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one CREATE TABLE, from the token after CREATE [TEMPORARY]. */
@@ -17,6 +19,7 @@ final class CreateTableParser {
     private final QualifiedName name;
     private List<String> partitionColumns = List.of();
     private List<String> sortColumns = List.of();
+    private List<ColumnDefinition> nestedColumns = List.of();
     private @Nullable CommitAction commitAction;
 
     CreateTableParser(TokenStream tokens, boolean isTemporary) {
@@ -29,6 +32,9 @@ final class CreateTableParser {
 
     Statement parseStatement() {
         Statement creation = tokens.acceptSequence("(", "like") ? parseLike() : parseDefinition();
+        if (!nestedColumns.isEmpty() && !(creation instanceof Statement.CreateTable)) {
+            throw tokens.createUnsupportedError("nested_types without column definitions");
+        }
         return commitAction == null ? creation : new Statement.OnCommit(creation, name, commitAction);
     }
 
@@ -37,7 +43,8 @@ final class CreateTableParser {
         if (tokens.isAt("(") && !afterFirstColumn.equals(",") && !afterFirstColumn.equals(")")) {
             List<ColumnDefinition> columns = tokens.parseParenthesizedList(DefinitionParser::parseColumn);
             parseClauses();
-            return new Statement.CreateTable(name, ifNotExists, columns, partitionColumns, sortColumns);
+            return new Statement.CreateTable(
+                    name, ifNotExists, applyNestedTypes(columns), partitionColumns, sortColumns);
         }
         List<String> columnNames = tokens.readOptionalColumnNames();
         parseClauses();
@@ -107,35 +114,58 @@ final class CreateTableParser {
         }
     }
 
-    /** Parses the form in which pg_dump writes PARTITIONED BY and SORT BY. */
+    /** Parses the form in which pg_dump writes PARTITIONED BY, SORT BY, and the types that the catalog lists as json. */
     private void parseOptions() {
         do {
             if (tokens.acceptSequence("partitioned_by", "=")) {
                 partitionColumns = parseOptionColumns();
             } else if (tokens.acceptSequence("sort_by", "=")) {
                 sortColumns = parseOptionColumns();
+            } else if (tokens.acceptSequence("nested_types", "=")) {
+                nestedColumns = parseQuotedList(DefinitionParser::parseColumn);
             } else {
-                throw tokens.createUnsupportedError("a storage option other than partitioned_by and sort_by");
+                throw tokens.createUnsupportedError(
+                        "a storage option other than partitioned_by, sort_by and nested_types");
             }
         } while (tokens.acceptToken(","));
         tokens.expectTokens(")");
     }
 
     private List<String> parseOptionColumns() {
-        if (!tokens.isAt(Token.Kind.STRING)) {
-            return List.of(tokens.readIdentifier());
+        return tokens.isAt(Token.Kind.STRING)
+                ? parseQuotedList(TokenStream::readLabel)
+                : List.of(tokens.readIdentifier());
+    }
+
+    private List<ColumnDefinition> applyNestedTypes(List<ColumnDefinition> columns) {
+        List<ColumnDefinition> result = new ArrayList<>(columns);
+        List<String> names = columns.stream().map(ColumnDefinition::name).toList();
+        for (ColumnDefinition nested : nestedColumns) {
+            int index = names.indexOf(nested.name());
+            if (index < 0) {
+                throw new NyalaException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"" + nested.name() + "\" named in nested_types does not exist");
+            }
+            ColumnDefinition column = columns.get(index);
+            result.set(
+                    index, new ColumnDefinition(column.name(), nested.type(), column.isNotNull(), column.position()));
         }
+        return result;
+    }
+
+    private <T> List<T> parseQuotedList(Function<TokenStream, T> elementParser) {
         int position = tokens.getPosition();
         try {
             TokenStream value = new TokenStream(tokens.readText(Token.Kind.STRING));
-            List<String> names = value.parseList(TokenStream::readLabel);
+            List<T> elements = value.parseList(elementParser);
             if (!value.isAtStatementEnd() || value.isAt(";")) {
                 throw value.createSyntaxError();
             }
-            return names;
+            return elements;
         } catch (NyalaException e) {
             throw new NyalaException(
-                            SqlState.INVALID_PARAMETER_VALUE, "the option's value must be a list of column names", e)
+                            SqlState.INVALID_PARAMETER_VALUE, "the option's value must be a list of columns", e)
                     .withPosition(position);
         }
     }

@@ -3,6 +3,7 @@ package io.nyala.coordinator.system;
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.coordinator.system.CatalogRelation.Attribute;
 import io.nyala.function.text.SqlQuoting;
+import io.nyala.metadata.Column;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.TableMetadata;
@@ -21,6 +22,7 @@ final class PgRelationTables {
     static final int ACCESS_METHOD_OID = 2;
 
     private static final int PAGE_BYTES = 8192;
+    private static final String NESTED_TYPES_OPTION = "nested_types=";
 
     private PgRelationTables() {}
 
@@ -87,17 +89,23 @@ final class PgRelationTables {
                 .addNulls("relpartbound text");
     }
 
-    /** Returns PARTITIONED BY and SORT BY as the options of CREATE TABLE ... WITH, or null if relation has neither. */
+    /** Returns what PostgreSQL's catalog cannot express as the options of CREATE TABLE ... WITH, or null if there is none. */
     private static @Nullable List<String> formatOptions(CatalogRelation relation) {
         if (!(relation.stored() instanceof TableMetadata table)) {
             return null;
         }
         List<String> options = Stream.of(
                         Map.entry("partitioned_by=", table.getPartitionKey()),
-                        Map.entry("sort_by=", SortOrder.of(table).findColumns(table.getColumns())))
+                        Map.entry("sort_by=", SortOrder.of(table).findColumns(table.getColumns())),
+                        Map.entry(
+                                NESTED_TYPES_OPTION,
+                                table.getColumns().stream()
+                                        .filter(PgRelationTables::isListedAsJson)
+                                        .toList()))
                 .filter(option -> !option.getValue().isEmpty())
                 .map(option -> option.getValue().stream()
-                        .map(column -> SqlQuoting.quoteIdentifier(column.name()))
+                        .map(column -> SqlQuoting.quoteIdentifier(column.name())
+                                + (option.getKey().equals(NESTED_TYPES_OPTION) ? " " + column.type() : ""))
                         .collect(Collectors.joining(",", option.getKey(), "")))
                 .toList();
         return options.isEmpty() ? null : options;
@@ -232,5 +240,10 @@ final class PgRelationTables {
                                 .filter(isListed))
                 .addColumns("schemaname name", relation -> relation.schema().name())
                 .addColumns(nameColumn + " name", CatalogRelation::name);
+    }
+
+    private static boolean isListedAsJson(Column column) {
+        return column.type().kind() != TypeKind.JSON
+                && column.type().getOid() == DataType.of(TypeKind.JSON).getOid();
     }
 }

@@ -29,7 +29,8 @@ class ToolSupportTest extends ClientTestBase {
                 "INSERT INTO t VALUES (1, 0, E'a\\tb', '2026-01-01 00:00+00', '2026-01-01'), (2, 0, NULL, NULL, NULL)",
                 "CREATE VIEW z (key, remark) AS SELECT id, note FROM t WHERE id < 10",
                 "CREATE VIEW a AS SELECT * FROM z",
-                "ALTER TABLE t DROP old",
+                "ALTER TABLE t DROP old, ADD gps struct(\"Lat\" float8, tags map(text, int)), ADD stops struct(code int)[]",
+                "UPDATE t SET gps = '{\"Lat\": 1.5, \"tags\": {\"k\": 2}}', stops = '[{\"code\": 3}]' WHERE id = 1",
                 "COMMENT ON COLUMN t.note IS 'it''s free text'",
                 "COMMENT ON SCHEMA " + schemaName + " IS 'freight'");
         List<String> expectedDump = dumpSchema();
