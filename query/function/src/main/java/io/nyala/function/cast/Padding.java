@@ -77,7 +77,7 @@ public final class Padding {
         return new StructVector(fields, values.nulls(), values.size());
     }
 
-    static String stripTrailingSpaces(String text) {
+    public static String stripTrailingSpaces(String text) {
         int end = text.length();
         while (end > 0 && text.charAt(end - 1) == ' ') {
             end--;

@@ -1,7 +1,6 @@
 package io.nyala.function.cast;
 
 import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
-import static io.nyala.common.SqlState.STRING_DATA_RIGHT_TRUNCATION;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 
 import io.nyala.common.NyalaException;
@@ -15,7 +14,7 @@ import io.nyala.function.number.Integers;
 import io.nyala.function.text.InternalChars;
 import io.nyala.function.text.JsonText;
 import io.nyala.function.text.JsonbText;
-import io.nyala.function.text.Utf8;
+import io.nyala.function.text.TextLengths;
 import io.nyala.function.text.ValueText;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Interval;
@@ -27,7 +26,6 @@ import java.util.function.LongUnaryOperator;
 
 /** Every cast, on boxed values. CastKernels has faster loops for the common ones. */
 public final class ValueCasts {
-    private static final int MAX_NAME_BYTES = 63;
 
     private ValueCasts() {}
 
@@ -49,7 +47,7 @@ public final class ValueCasts {
                         ? value.toString()
                         : ValueText.formatValue(source, value, context);
             }
-            return applyLength(text, target, truncatesText);
+            return TextLengths.applyLength(text, target, truncatesText);
         }
         boolean isJsonConversion = (source.kind().isJson() && target.isNested())
                 || (source.isNested() && target.kind().isJson());
@@ -90,23 +88,6 @@ public final class ValueCasts {
         return isBoolean
                 ? Boolean.valueOf(json)
                 : castValue(new BigDecimal(json), DataType.NUMERIC, target, false, context);
-    }
-
-    /** Applies the maximum length of a character type to text. */
-    public static String applyLength(String text, DataType type, boolean truncatesText) {
-        if (type.kind() == TypeKind.NAME) {
-            return Utf8.truncateToBytes(text, MAX_NAME_BYTES);
-        }
-        String result = text;
-        int maxLength = type.precision();
-        if (maxLength > 0 && text.length() > maxLength && text.codePointCount(0, text.length()) > maxLength) {
-            int end = text.offsetByCodePoints(0, maxLength);
-            if (!truncatesText && Padding.stripTrailingSpaces(text).length() > end) {
-                throw new NyalaException(STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
-            }
-            result = text.substring(0, end);
-        }
-        return type.kind() == TypeKind.CHAR && maxLength > 0 ? Padding.stripTrailingSpaces(result) : result;
     }
 
     /** Returns the cast between two different kinds among DATE, TIMESTAMP and TIMESTAMPTZ, or from those to TIME. */

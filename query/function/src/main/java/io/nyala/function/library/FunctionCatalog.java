@@ -13,6 +13,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.registry.Declaration;
+import io.nyala.function.registry.FunctionLibrary;
 import io.nyala.function.registry.Overload;
 import io.nyala.function.registry.OverloadResolver;
 import io.nyala.vector.DataType;
@@ -20,14 +21,19 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
-/** Finds functions by name. A family is declared when one of its names is first used. */
+/** Finds functions by name. It caches the overloads of each known name. */
 public final class FunctionCatalog {
     private static final int MAX_SUGGESTION_DISTANCE = 2;
+    private static final FunctionLibrary LIBRARY = ServiceLoader.load(
+                    FunctionLibrary.class, FunctionLibrary.class.getClassLoader())
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException("the class path has no FunctionLibrary in META-INF/services"));
     private static final Map<String, List<Overload>> OVERLOADS_BY_NAME = new ConcurrentHashMap<>();
 
     private FunctionCatalog() {}
@@ -36,12 +42,7 @@ public final class FunctionCatalog {
     public static List<Overload> getOverloads(String name) {
         List<Overload> overloads = OVERLOADS_BY_NAME.get(name);
         if (overloads == null) {
-            overloads = new ArrayList<>();
-            for (FunctionFamily family : FunctionFamily.values()) {
-                if (family.containsName(name)) {
-                    overloads.addAll(family.getDeclarations().getOverloads(name));
-                }
-            }
+            overloads = LIBRARY.findOverloads(name);
             if (!overloads.isEmpty()) {
                 OVERLOADS_BY_NAME.put(name, overloads);
             }
@@ -133,15 +134,13 @@ public final class FunctionCatalog {
     private static @Nullable String findNearName(String name) {
         String nearName = null;
         int bestDistance = Math.min(MAX_SUGGESTION_DISTANCE, name.length() / 2) + 1;
-        for (FunctionFamily family : FunctionFamily.values()) {
-            for (String candidate : family.getNames()) {
-                int distance = Character.isLetter(candidate.charAt(0))
-                        ? LevenshteinDistance.getDefaultInstance().apply(name, candidate)
-                        : bestDistance;
-                if (distance < bestDistance) {
-                    bestDistance = distance;
-                    nearName = candidate;
-                }
+        for (String candidate : LIBRARY.getNames()) {
+            int distance = Character.isLetter(candidate.charAt(0))
+                    ? LevenshteinDistance.getDefaultInstance().apply(name, candidate)
+                    : bestDistance;
+            if (distance < bestDistance) {
+                bestDistance = distance;
+                nearName = candidate;
             }
         }
         return nearName;

@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.cast.TypeCategory;
-import io.nyala.function.cast.ValueCasts;
 import io.nyala.function.number.Decimals;
 import io.nyala.vector.DataType;
 import io.nyala.vector.Interval;
@@ -32,7 +31,7 @@ public final class ValueText {
             case SMALLINT, INTEGER, BIGINT -> NumberText.parseInteger(text, kind);
             case REAL, DOUBLE -> NumberText.parseFloat(text, kind);
             case NUMERIC -> Decimals.fitValue(NumberText.parseNumeric(text), type);
-            case TEXT, VARCHAR, CHAR, NAME, UNKNOWN -> ValueCasts.applyLength(text, type, truncatesText);
+            case TEXT, VARCHAR, CHAR, NAME, UNKNOWN -> TextLengths.applyLength(text, type, truncatesText);
             case INTERNAL_CHAR -> InternalChars.parseValue(text);
             case BYTEA -> BinaryText.parseBytes(text);
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parseValue(text, kind, context);
