@@ -101,6 +101,8 @@ public final class Analyzer {
     }
 
     private Scope createScope(boolean hasRowMarkers, LiteralBinder literalBinder) {
-        return Scope.createRoot(new StatementState(context, parameters, hasRowMarkers, literalBinder), List.of());
+        return Scope.createRoot(
+                new StatementState(context, parameters, hasRowMarkers, literalBinder, QueryAnalyzer::analyzeQuery),
+                List.of());
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A WITH query. It is analyzed once, and each reference is a Project with new column ids over that one plan object. The
  * optimizer decides whether the references share its evaluation.
  */
-final class CommonTableBinding {
+final class CommonTableBinding implements CommonTableSource {
     private final CommonTable definition;
     private final Scope scope;
     private final boolean isRecursive;
@@ -61,7 +61,8 @@ final class CommonTableBinding {
         return fullScope;
     }
 
-    QueryPlan planReference() {
+    @Override
+    public QueryPlan planReference() {
         if (recursion != null) {
             if (activeTables.getLast() != this) {
                 throw new NyalaException(

@@ -124,15 +124,13 @@ final class LiteralBinder {
         if (name.getQualifier() != null) {
             return text;
         }
-        String schemaName = RelationResolver.addCatalogSchema(
-                        view.getDefinition().searchPath())
-                .stream()
+        String schemaName = RelationNames.addCatalogSchema(view.getDefinition().searchPath()).stream()
                 .filter(candidate -> context.virtualTables().findTable(candidate, name.getName()) != null
                         || context.snapshot()
                                 .findRelation(candidate, name.getName())
                                 .isPresent())
                 .findFirst()
-                .orElseThrow(() -> RelationResolver.createUndefinedError(name));
+                .orElseThrow(() -> RelationNames.createUndefinedError(name));
         return SqlQuoting.quoteIdentifier(schemaName) + "." + text;
     }
 }

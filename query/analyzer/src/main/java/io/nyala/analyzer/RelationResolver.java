@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * used when it was created, under the names that they had then.
  */
 final class RelationResolver {
-    private static final String CATALOG_SCHEMA = "pg_catalog";
 
     private final Scope scope;
     private final AnalysisContext context;
@@ -59,7 +58,7 @@ final class RelationResolver {
 
     static FromItem resolveRelation(Scope scope, NamedRelation syntax) {
         QualifiedName name = syntax.name();
-        CommonTableBinding commonTable = name.getQualifier() == null ? scope.findCommonTable(name.getName()) : null;
+        CommonTableSource commonTable = name.getQualifier() == null ? scope.findCommonTable(name.getName()) : null;
         if (syntax.asOf() != null) {
             return new RelationResolver(scope, syntax).resolveVersion(syntax.asOf(), commonTable != null);
         } else if (commonTable == null) {
@@ -112,7 +111,7 @@ final class RelationResolver {
                 return planRelation(relation, schemaName, bound);
             }
         }
-        throw createUndefinedError(name).withHint(suggestRelation(name.getName(), schemaNames));
+        throw RelationNames.createUndefinedError(name).withHint(suggestRelation(name.getName(), schemaNames));
     }
 
     private @Nullable Relation findStoredRelation(String schemaName, QualifiedName name) {
@@ -123,10 +122,6 @@ final class RelationResolver {
             throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schemaName);
         }
         return null;
-    }
-
-    static NyalaException createUndefinedError(QualifiedName name) {
-        return new NyalaException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
     }
 
     private int getUserId() {
@@ -147,18 +142,10 @@ final class RelationResolver {
     }
 
     private List<String> getSearchPath() {
-        return addCatalogSchema(
+        return RelationNames.addCatalogSchema(
                 view == null
                         ? context.searchPath()
                         : view.getView().getDefinition().searchPath());
-    }
-
-    static List<String> addCatalogSchema(List<String> searchPath) {
-        List<String> path = new ArrayList<>(searchPath);
-        if (!path.contains(CATALOG_SCHEMA)) {
-            path.addFirst(CATALOG_SCHEMA);
-        }
-        return path;
     }
 
     private boolean canUseSchema(Schema schema) {

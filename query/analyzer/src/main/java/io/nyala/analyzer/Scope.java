@@ -27,7 +27,7 @@ record Scope(
         Namespace namespace,
         Clause clause,
         SelectCalls calls,
-        Map<String, CommonTableBinding> commonTables) {
+        Map<String, ? extends CommonTableSource> commonTables) {
     static Scope createRoot(StatementState state, List<ViewExpansion> views) {
         return new Scope(state, views, null, Namespace.EMPTY, Clause.CONSTANT, new SelectCalls(), Map.of());
     }
@@ -36,7 +36,7 @@ record Scope(
         return new Scope(state, views, this, childNamespace, childClause, new SelectCalls(), Map.of());
     }
 
-    Scope createChild(Map<String, CommonTableBinding> childTables) {
+    Scope createChild(Map<String, ? extends CommonTableSource> childTables) {
         return new Scope(state, views, this, Namespace.EMPTY, Clause.FROM, new SelectCalls(), childTables);
     }
 
@@ -46,9 +46,9 @@ record Scope(
     }
 
     @Nullable
-    CommonTableBinding findCommonTable(String name) {
+    CommonTableSource findCommonTable(String name) {
         for (Scope scope = this; scope != null; scope = scope.parent) {
-            CommonTableBinding table = scope.commonTables.get(name);
+            CommonTableSource table = scope.commonTables.get(name);
             if (table != null) {
                 return table;
             }

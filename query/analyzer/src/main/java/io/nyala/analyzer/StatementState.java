@@ -28,6 +28,7 @@ final class StatementState {
     private final boolean hasRowMarkers;
 
     private final LiteralBinder literalBinder;
+    private final SubqueryAnalyzer subqueryAnalyzer;
     private boolean checksPrivileges = true;
     private @Nullable SourceMap sourceMap;
     private boolean needsRowMarkers;
@@ -35,15 +36,21 @@ final class StatementState {
     private int workTableCount;
 
     StatementState(
-            AnalysisContext context, ParameterTypes parameters, boolean hasRowMarkers, LiteralBinder literalBinder) {
+            AnalysisContext context,
+            ParameterTypes parameters,
+            boolean hasRowMarkers,
+            LiteralBinder literalBinder,
+            SubqueryAnalyzer subqueryAnalyzer) {
         this.hasRowMarkers = hasRowMarkers;
         this.context = context;
         this.parameters = parameters;
         this.literalBinder = literalBinder;
+        this.subqueryAnalyzer = subqueryAnalyzer;
     }
 
     /** Returns the state of an analysis whose plan is only compared. It checks no privilege, and numbers columns from 0. */
-    static StatementState createForPrinting(AnalysisContext context, @Nullable SourceMap sourceMap) {
+    static StatementState createForPrinting(
+            AnalysisContext context, @Nullable SourceMap sourceMap, SubqueryAnalyzer subqueryAnalyzer) {
         StatementState state = new StatementState(
                 new AnalysisContext(
                         context.snapshot(),
@@ -55,10 +62,15 @@ final class StatementState {
                         new ColumnAllocator()),
                 new ParameterTypes(Parameters.NONE),
                 false,
-                LiteralBinder.NONE);
+                LiteralBinder.NONE,
+                subqueryAnalyzer);
         state.checksPrivileges = false;
         state.sourceMap = sourceMap;
         return state;
+    }
+
+    SubqueryAnalyzer getSubqueryAnalyzer() {
+        return subqueryAnalyzer;
     }
 
     boolean checksPrivileges() {

@@ -84,7 +84,7 @@ final class SubqueryBinder {
         if (scope.clause() == Clause.CONSTANT) {
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "cannot use a subquery in a constant expression");
         }
-        return QueryAnalyzer.analyzeQuery(scope, subquery.query());
+        return scope.state().getSubqueryAnalyzer().analyzeQuery(scope, subquery.query());
     }
 
     private static Column addMark(Scope scope, PlanNode plan, Expression condition, List<?> signature) {

@@ -114,7 +114,8 @@ public final class ViewPrinter {
     }
 
     private QueryPlan analyzeQuery(Query syntax, List<ViewExpansion> views) {
-        StatementState state = StatementState.createForPrinting(context, views.isEmpty() ? null : sourceMap);
+        StatementState state = StatementState.createForPrinting(
+                context, views.isEmpty() ? null : sourceMap, QueryAnalyzer::analyzeQuery);
         QueryPlan plan = QueryAnalyzer.analyzeQuery(Scope.createRoot(state, views), syntax);
         if (!views.isEmpty()) {
             // The casts of set operations and VALUES lists are not part of any bound expression.
