@@ -11,7 +11,7 @@ import io.nyala.function.SessionFunctions;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
-import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.state.Snapshots;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.ColumnAllocator;
@@ -85,7 +85,7 @@ final class SampleTable {
                 .getFirst()
                 .statement();
         AnalysisContext context = new AnalysisContext(
-                MetadataSnapshot.empty(),
+                Snapshots.createEmpty(),
                 List.of(),
                 "admin",
                 (_, _) -> null,

@@ -1,13 +1,6 @@
 package io.nyala.metadata;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import io.nyala.metadata.codec.BinaryReader;
-import io.nyala.metadata.codec.BinaryWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,47 +27,13 @@ public final class FileAttributes {
                 valuesByTag.values().stream().mapToLong(Long::longValue).toArray());
     }
 
-    /** Writes tags only where they differ from the previous file's, and each value as its difference from that file's. */
-    public static ByteString encodeList(List<FileAttributes> list) {
-        BinaryWriter writer = new BinaryWriter().writeFields(list.size());
-        FileAttributes previous = EMPTY;
-        for (FileAttributes current : list) {
-            boolean hasSameTags = Arrays.equals(current.tags, previous.tags);
-            writer.writeFields(hasSameTags);
-            if (!hasSameTags) {
-                writer.writeFields(Arrays.stream(current.tags).boxed().toList());
-            }
-            for (int index = 0; index < current.values.length; index++) {
-                writer.writeFields(CodedOutputStream.encodeZigZag64(
-                        current.values[index] - (hasSameTags ? previous.values[index] : 0)));
-            }
-            previous = current;
-        }
-        return writer.toBytes();
-    }
-
-    public static List<FileAttributes> decodeList(ByteString bytes) {
-        BinaryReader reader = new BinaryReader(bytes);
-        List<FileAttributes> list = new ArrayList<>();
-        FileAttributes previous = EMPTY;
-        for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
-            boolean hasSameTags = reader.readBoolean();
-            int[] tags = hasSameTags
-                    ? previous.tags
-                    : reader.readInts().stream().mapToInt(Integer::intValue).toArray();
-            long[] values = new long[tags.length];
-            for (int index = 0; index < values.length; index++) {
-                values[index] =
-                        CodedInputStream.decodeZigZag64(reader.readLong()) + (hasSameTags ? previous.values[index] : 0);
-            }
-            previous = new FileAttributes(tags, values);
-            list.add(previous);
-        }
-        return list;
-    }
-
     public int getCount() {
         return tags.length;
+    }
+
+    /** The caller must not modify the result. */
+    public int[] getTags() {
+        return tags;
     }
 
     public int getTag(int index) {

@@ -1,8 +1,12 @@
 package io.nyala.metadata;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,8 +32,8 @@ public final class FileCodec {
             entries.writeValue(file.partitionValues());
         }
         if (files.stream().anyMatch(file -> file.attributes().getCount() > 0)) {
-            entries.writeFields(FileAttributes.encodeList(
-                    files.stream().map(NewFile::attributes).toList()));
+            entries.writeFields(
+                    encodeAttributes(files.stream().map(NewFile::attributes).toList()));
         }
         return new BinaryWriter()
                 .writeFields(workerIndexes.keySet(), mappingIndexes.keySet())
@@ -52,10 +56,49 @@ public final class FileCodec {
         if (reader.isAtEnd()) {
             return files;
         }
-        List<FileAttributes> attributes = FileAttributes.decodeList(reader.readBytes());
+        List<FileAttributes> attributes = decodeAttributes(reader.readBytes());
         return IntStream.range(0, files.size())
                 .mapToObj(index -> files.get(index).withAttributes(attributes.get(index)))
                 .toList();
+    }
+
+    /** Writes tags only where they differ from the previous file's, and each value as its difference from that file's. */
+    public static ByteString encodeAttributes(List<FileAttributes> list) {
+        BinaryWriter writer = new BinaryWriter().writeFields(list.size());
+        FileAttributes previous = FileAttributes.EMPTY;
+        for (FileAttributes current : list) {
+            boolean hasSameTags = Arrays.equals(current.getTags(), previous.getTags());
+            writer.writeFields(hasSameTags);
+            if (!hasSameTags) {
+                writer.writeFields(Arrays.stream(current.getTags()).boxed().toList());
+            }
+            for (int index = 0; index < current.getCount(); index++) {
+                writer.writeFields(CodedOutputStream.encodeZigZag64(
+                        current.getValue(index) - (hasSameTags ? previous.getValue(index) : 0)));
+            }
+            previous = current;
+        }
+        return writer.toBytes();
+    }
+
+    public static List<FileAttributes> decodeAttributes(ByteString bytes) {
+        BinaryReader reader = new BinaryReader(bytes);
+        List<FileAttributes> list = new ArrayList<>();
+        FileAttributes previous = FileAttributes.EMPTY;
+        for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
+            boolean hasSameTags = reader.readBoolean();
+            int[] tags = hasSameTags
+                    ? previous.getTags()
+                    : reader.readInts().stream().mapToInt(Integer::intValue).toArray();
+            long[] values = new long[tags.length];
+            for (int index = 0; index < values.length; index++) {
+                values[index] = CodedInputStream.decodeZigZag64(reader.readLong())
+                        + (hasSameTags ? previous.getValue(index) : 0);
+            }
+            previous = new FileAttributes(tags, values);
+            list.add(previous);
+        }
+        return list;
     }
 
     public static ByteString encodeStatistics(WriteStatistics statistics) {

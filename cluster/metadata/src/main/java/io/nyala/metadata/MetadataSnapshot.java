@@ -1,6 +1,5 @@
 package io.nyala.metadata;
 
-import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.NodeIdentity;
 import java.util.Collection;
 import java.util.List;
@@ -13,11 +12,6 @@ import java.util.stream.Stream;
 public interface MetadataSnapshot {
     /** Ids below this value are reserved for built-in objects. */
     int FIRST_OBJECT_ID = 16384;
-
-    /** Returns version 0 with only the schema "public" and the superuser "admin", for use without a catalog. */
-    static MetadataSnapshot empty() {
-        return MetadataState.INITIAL.withUncommitted(MetadataState.createBootstrapChanges("admin", null));
-    }
 
     long getVersion();
 

@@ -15,6 +15,7 @@ import io.nyala.metadata.Privilege;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.ViewDefinition;
 import io.nyala.metadata.ViewDefinition.Dependency;
+import io.nyala.metadata.state.Snapshots;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
@@ -38,7 +39,7 @@ class AnalyzerTest {
     private static final int VIEW_ID = 20_004;
     private static final List<String> SEARCH_PATH = List.of("freight", "public");
 
-    private MetadataSnapshot snapshot = MetadataSnapshot.empty()
+    private MetadataSnapshot snapshot = Snapshots.createEmpty()
             .withUncommitted(List.of(
                     new Change.CreateRole(new Role(OWNER_ID, "owner", false, true, null, List.of())),
                     new Change.CreateRole(new Role(READER_ID, "reader", false, true, null, List.of())),

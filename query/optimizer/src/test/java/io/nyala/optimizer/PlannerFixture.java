@@ -19,6 +19,7 @@ import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WriteStatistics;
 import io.nyala.metadata.bounds.BoundsCollector;
+import io.nyala.metadata.state.Snapshots;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.parser.SqlParser;
 import io.nyala.plan.ColumnAllocator;
@@ -121,7 +122,7 @@ final class PlannerFixture {
                 changes, "order_lines", 4000, index -> new KeyRange(index * 25_000L, index * 25_000L + 49_999));
         addTableWithKeyRanges(changes, "order_views", 4000, _ -> new KeyRange(0, 99_999_999));
         addTableWithKeyRanges(changes, "first_order_lines", 4000, _ -> new KeyRange(0, 99_999));
-        return MetadataSnapshot.empty().withUncommitted(changes);
+        return Snapshots.createEmpty().withUncommitted(changes);
     }
 
     /**

@@ -6,12 +6,13 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.state.Snapshots;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelPlannerTest {
-    private final MetadataSnapshot state = MetadataSnapshot.empty()
+    private final MetadataSnapshot state = Snapshots.createEmpty()
             .withUncommitted(List.of(
                     new Operation.SetWitnesses(List.of("witness")),
                     new Operation.RegisterReplicaSet(List.of("holder"))));

@@ -2,7 +2,6 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.NewFile;
@@ -86,7 +85,7 @@ public final class ChangeReader {
             case RECORD_IMPORT -> new Change.RecordImport(in.readInt(), in.readBytes(), in.readBoolean());
             case SET_FILE_ATTRIBUTES ->
                 new Change.SetFileAttributes(
-                        in.readInt(), in.readList(in::readLong), FileAttributes.decodeList(in.readBytes()));
+                        in.readInt(), in.readList(in::readLong), FileCodec.decodeAttributes(in.readBytes()));
             case DELETE_FILES -> new Change.DeleteFiles(in.readInt(), in.readList(in::readLong));
             case LOCK_FILES -> new Change.LockFiles(in.readLong(), in.readInt(), in.readList(in::readLong));
             case AWAIT_LOCK -> new Change.AwaitLock(in.readLong(), in.readLong());

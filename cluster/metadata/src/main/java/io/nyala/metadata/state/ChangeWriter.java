@@ -2,7 +2,6 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.Operation;
@@ -137,7 +136,7 @@ public final class ChangeWriter {
                         ChangeTag.SET_FILE_ATTRIBUTES,
                         c.tableId(),
                         c.fileIds(),
-                        FileAttributes.encodeList(c.attributes()));
+                        FileCodec.encodeAttributes(c.attributes()));
             case Change.VerifyTables c -> List.of(ChangeTag.VERIFY_TABLES, c.schemaId(), c.tableIds());
             case Change.RecordLabel c
             when c.contentDigest() != 0 ->

@@ -88,7 +88,7 @@ final class ImportMessages {
 
         synchronized LinkImportResponse build() {
             return response.setStatistics(FileCodec.encodeStatistics(statistics))
-                    .setFileAttributes(FileAttributes.encodeList(fileAttributes))
+                    .setFileAttributes(FileCodec.encodeAttributes(fileAttributes))
                     .addAllWarnings(warnings)
                     .build();
         }

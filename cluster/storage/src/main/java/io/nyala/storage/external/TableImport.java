@@ -102,7 +102,7 @@ public final class TableImport {
                     .map(mapping -> new ColumnMapping(mapping.getNamesByColumnIdMap()))
                     .toList();
             Iterator<FileAttributes> attributes =
-                    FileAttributes.decodeList(response.getFileAttributes()).iterator();
+                    FileCodec.decodeAttributes(response.getFileAttributes()).iterator();
             for (InspectedFile file : response.getFilesList()) {
                 FileAttributes bounds = attributes.next();
                 int index = (int) (file.getFileId() % FileIds.SEQUENCE_LIMIT);

@@ -8,6 +8,7 @@ import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.FileAttributes;
+import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.BoundsCollector;
@@ -65,7 +66,7 @@ record FooterBounds(Peers peers, FileStore store) {
                     BytesValue.of(request.toBytes()),
                     BytesValue.parser(),
                     REQUEST_TIMEOUT));
-            List<FileAttributes> bounds = FileAttributes.decodeList(response.getValue());
+            List<FileAttributes> bounds = FileCodec.decodeAttributes(response.getValue());
             for (int index = 0; index < bounds.size(); index++) {
                 boundsByFileId.put(heldFiles.get(index).fileId(), bounds.get(index));
             }
@@ -96,7 +97,7 @@ record FooterBounds(Peers peers, FileStore store) {
         List<MappedFile> files = in.readList(() -> new MappedFile(
                 new DataFile(in.readLong(), in.readLong(), in.readLong(), in.readInt(), 0, 0, List.of()),
                 in.readColumnMapping()));
-        return BytesValue.of(FileAttributes.encodeList(
+        return BytesValue.of(FileCodec.encodeAttributes(
                 files.stream().map(file -> readBounds(file, columns)).toList()));
     }
 

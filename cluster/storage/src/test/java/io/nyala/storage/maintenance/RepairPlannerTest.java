@@ -13,6 +13,7 @@ import io.nyala.metadata.NewFile;
 import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.state.Snapshots;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.storage.maintenance.RepairPlanner.Move;
 import io.nyala.storage.transfer.ReplicaPlacement;
@@ -34,7 +35,7 @@ class RepairPlannerTest {
     private static final Duration DELAY = Duration.ofMinutes(5);
     private static final int TABLE_ID = MetadataSnapshot.FIRST_OBJECT_ID;
 
-    private MetadataSnapshot snapshot = MetadataSnapshot.empty();
+    private MetadataSnapshot snapshot = Snapshots.createEmpty();
 
     @Test
     void filesSpreadEvenlyOverFewSetsOfThreeRacks() {

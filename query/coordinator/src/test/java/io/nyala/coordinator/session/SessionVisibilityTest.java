@@ -19,6 +19,7 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
+import io.nyala.metadata.state.Snapshots;
 import io.nyala.rpc.NettyTransport;
 import io.nyala.rpc.TransportConfig;
 import io.nyala.vector.DataType;
@@ -179,7 +180,7 @@ class SessionVisibilityTest {
     }
 
     private static MetadataSnapshot createSnapshot(long version, Change... changes) {
-        MetadataSnapshot content = MetadataSnapshot.empty().withUncommitted(List.of(changes));
+        MetadataSnapshot content = Snapshots.createEmpty().withUncommitted(List.of(changes));
         return createFake(
                 MetadataSnapshot.class,
                 (_, method, arguments) ->

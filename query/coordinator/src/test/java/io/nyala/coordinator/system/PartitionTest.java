@@ -12,6 +12,7 @@ import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
 import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.state.Snapshots;
 import io.nyala.vector.DataType;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,7 +27,7 @@ class PartitionTest {
     void mergesAPartitionWhoseFilesAreInSeveralManifests() {
         List<Column> columns =
                 List.of(new Column(1, "part", DataType.BIGINT, false), new Column(2, "n", DataType.BIGINT, false));
-        MetadataSnapshot snapshot = MetadataSnapshot.empty()
+        MetadataSnapshot snapshot = Snapshots.createEmpty()
                 .withUncommitted(List.of(new Change.CreateTable(
                         TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, List.of(1))));
         TableMetadata table = snapshot.findTable(TABLE_ID).orElseThrow();

@@ -13,6 +13,7 @@ import io.nyala.metadata.Column;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Role;
 import io.nyala.metadata.Schema;
+import io.nyala.metadata.state.Snapshots;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
@@ -45,7 +46,7 @@ class FrontEndFuzzTest {
             "BEGIN ISOLATION LEVEL SERIALIZABLE; DECLARE c NO SCROLL CURSOR WITH HOLD FOR TABLE depot; FETCH FORWARD 5 FROM c",
             "PREPARE p (int) AS SELECT $1; EXECUTE p (1); SET TIME ZONE INTERVAL '1:00' HOUR TO MINUTE; SHOW CREATE TABLE depot");
 
-    private final MetadataSnapshot snapshot = MetadataSnapshot.empty()
+    private final MetadataSnapshot snapshot = Snapshots.createEmpty()
             .withUncommitted(List.of(
                     new Change.CreateRole(new Role(TABLE_ID + 2, "tester", true, true, null, List.of())),
                     createTable(

@@ -1,0 +1,13 @@
+package io.nyala.metadata.state;
+
+import io.nyala.metadata.MetadataSnapshot;
+
+/** Creates snapshots that no catalog has published. */
+public final class Snapshots {
+    private Snapshots() {}
+
+    /** Returns version 0 with only the schema "public" and the superuser "admin". */
+    public static MetadataSnapshot createEmpty() {
+        return MetadataState.INITIAL.withUncommitted(MetadataState.createBootstrapChanges("admin", null));
+    }
+}
