@@ -21,7 +21,9 @@ final class AvailabilityChecker {
     }
 
     List<Violation> findViolations() {
-        for (Read read : history.getEvents(Read.class)) {
+        history.getEvents(Event.PastRead.class)
+                .forEach(past -> checkMissingFile(past.read().call()));
+        for (Read read : history.listCurrentReads()) {
             checkDuration(read.call(), read.maxAttemptCount());
             checkMissingFile(read.call());
             if (read.call().error() != null) {

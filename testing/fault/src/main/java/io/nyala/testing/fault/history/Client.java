@@ -92,6 +92,10 @@ final class Client implements AutoCloseable {
         return read.call().error() == null;
     }
 
+    void runCacheableRead(Probe probe) {
+        history.appendEvent(new Event.CacheableRead(executeRead(probe.createCacheableQuery(), List.of(probe), false)));
+    }
+
     void runPastRead(Probe probe, long version) {
         history.appendEvent(new Event.PastRead(executeRead(probe.createPastQuery(version), List.of(probe), false)));
     }

@@ -8,6 +8,7 @@ import io.nyala.testing.fault.history.Event.RowGroup;
 import io.nyala.testing.fault.history.Event.Write;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,10 +44,14 @@ final class ConsistencyChecker {
         Set<Read> pastReads = history.getEvents(Event.PastRead.class).stream()
                 .map(Event.PastRead::read)
                 .collect(Collectors.toSet());
-        for (Read read : Stream.concat(
-                        reads.stream(),
-                        pastReads.stream().filter(past -> past.call().error() == null))
-                .toList()) {
+        Set<Read> cacheableReads = history.getEvents(Event.CacheableRead.class).stream()
+                .map(Event.CacheableRead::read)
+                .collect(Collectors.toSet());
+        List<Read> successfulReads = Stream.of(reads, pastReads, cacheableReads)
+                .flatMap(Collection::stream)
+                .filter(read -> read.call().error() == null)
+                .toList();
+        for (Read read : successfulReads) {
             for (Probe probe : read.probes()) {
                 Observation observation = new Observation(read, probe, collectWriteIds(read, probe));
                 if (probe.setName != null) {
@@ -62,14 +67,17 @@ final class ConsistencyChecker {
                 .collect(Collectors.groupingBy(write -> write.kind().getSetName()));
         observationsBySet.forEach((setName, observations) -> {
             List<Write> writes = writesBySet.getOrDefault(setName, List.of());
-            checkVersionOrder(observations);
+            checkVersionOrder(observations.stream()
+                    .filter(observation -> !cacheableReads.contains(observation.read))
+                    .sorted(Comparator.comparingLong(observation -> observation.read.version()))
+                    .toList());
             observations.stream()
                     .filter(observation -> !pastReads.contains(observation.read))
                     .forEach(observation -> checkVisibility(observation, writes));
         });
         checkSessionVersions(reads);
         pastReads.forEach(read -> checkErrorState(read.call(), FAULT_STATES + "|72000"));
-        history.getEvents(Read.class).forEach(read -> checkErrorState(read.call(), FAULT_STATES));
+        history.listCurrentReads().forEach(read -> checkErrorState(read.call(), FAULT_STATES));
         history.getEvents(Write.class)
                 .forEach(write -> checkErrorState(
                         write.call(), FAULT_STATES + "|" + write.kind().getConflictStates()));
@@ -97,7 +105,6 @@ final class ConsistencyChecker {
 
     /** One version has one content, whichever probe, worker or session reads it, and later versions lose nothing. */
     private void checkVersionOrder(List<Observation> observations) {
-        observations.sort(Comparator.comparingLong(observation -> observation.read.version()));
         for (int index = 1; index < observations.size(); index++) {
             Observation earlier = observations.get(index - 1);
             Observation later = observations.get(index);

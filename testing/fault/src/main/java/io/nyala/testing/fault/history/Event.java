@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Write.class),
     @JsonSubTypes.Type(Event.Read.class),
     @JsonSubTypes.Type(Event.PastRead.class),
+    @JsonSubTypes.Type(Event.CacheableRead.class),
     @JsonSubTypes.Type(Event.Fault.class),
     @JsonSubTypes.Type(Event.Dispatch.class),
     @JsonSubTypes.Type(Event.Activity.class),
@@ -62,6 +63,9 @@ sealed interface Event {
 
     /** A read FOR SYSTEM_VERSION AS OF read.version(), of which only the content and the kind of error are checked. */
     record PastRead(Read read) implements Event {}
+
+    /** A read without metadata_version(), which would be part of its cache key. Its version is therefore unknown. */
+    record CacheableRead(Read read) implements Event {}
 
     /**
      * @param nodes the affected node, or both ends of the affected links

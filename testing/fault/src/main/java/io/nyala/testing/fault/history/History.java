@@ -4,11 +4,20 @@ import io.nyala.testing.fault.history.Event.Fault;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The events of one run. */
 record History(List<Event> events) {
     <T extends Event> List<T> getEvents(Class<T> type) {
         return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    /** Returns all reads but those of earlier versions. */
+    List<Event.Read> listCurrentReads() {
+        return Stream.concat(
+                        getEvents(Event.Read.class).stream(),
+                        getEvents(Event.CacheableRead.class).stream().map(Event.CacheableRead::read))
+                .toList();
     }
 
     boolean hasFaultRecords() {

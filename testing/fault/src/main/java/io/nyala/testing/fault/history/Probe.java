@@ -81,10 +81,14 @@ enum Probe {
     static String createQuery(Collection<Probe> probes) {
         return "SELECT '%s'::text, 0::bigint, metadata_version(), 0::bigint".formatted(VERSION_LABEL)
                 + probes.stream()
-                        .map(probe -> """
-
-                                UNION ALL SELECT '%s'::text, write_id::bigint, row_count::bigint, total::bigint
-                                FROM (%s) AS probe (write_id, row_count, total)""".formatted(probe.name(), probe.sql))
+                        .map(probe -> "\nUNION ALL " + probe.createCacheableQuery())
                         .collect(Collectors.joining());
+    }
+
+    /** As createQuery, without the version. */
+    String createCacheableQuery() {
+        return """
+                SELECT '%s'::text, write_id::bigint, row_count::bigint, total::bigint
+                FROM (%s) AS probe (write_id, row_count, total)""".formatted(name(), sql);
     }
 }

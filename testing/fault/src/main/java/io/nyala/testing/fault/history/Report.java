@@ -20,7 +20,7 @@ final class Report {
     private Report() {}
 
     static String formatReport(History history, List<Violation> violations) {
-        List<Read> reads = history.getEvents(Read.class);
+        List<Read> reads = history.listCurrentReads();
         List<Write> writes = history.getEvents(Write.class);
         List<Fault> faults = history.getEvents(Fault.class);
         List<Call> readCalls = reads.stream().map(Read::call).toList();

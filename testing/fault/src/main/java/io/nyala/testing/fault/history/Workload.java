@@ -61,6 +61,10 @@ final class Workload {
         for (int attemptCount : new int[] {1, DEFAULT_ATTEMPT_COUNT, DEFAULT_ATTEMPT_COUNT, DEFAULT_ATTEMPT_COUNT}) {
             startClient(attemptCount, 200, this::runRandomRead);
         }
+        startClient(
+                DEFAULT_ATTEMPT_COUNT,
+                200,
+                (client, random) -> client.runCacheableRead(ALL_PROBES.get(random.nextInt(ALL_PROBES.size()))));
         startWriter(WriteKind.LOAD, 1000);
         startWriter(WriteKind.LOAD, 1000);
         startWriter(WriteKind.APPEND, 1000);

@@ -48,6 +48,8 @@ class HistoryTest {
     @Test
     void staleReadAfterSyncWriteViolatesP2() {
         assertThat(findPromises(createRead(READER, 200, 5, ""))).containsExactly("P2");
+        assertThat(findPromises(new Event.CacheableRead(createRead(READER, 200, -1, ""))))
+                .containsExactly("P2");
     }
 
     @Test
