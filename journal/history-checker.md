@@ -120,3 +120,58 @@ that shared 8 cores, 578 reads were right, 6,418 were shed, no write failed, and
 Every change of the checker's rules since release 0.1.0 is stricter. The bound of 1,500 B/s on a worker's membership traffic
 had been replaced by one of 3 KiB/s on all its control traffic, and is now asserted again. The fingerprint that lets an
 overwrite ignore compaction misses a conflicting change of equal row count with probability 2^-28, where it was 2^-64.
+
+## Combined faults
+
+A second independent check followed the [recovery rule](recovery-rule.md), by a model that had written none of it. A round now
+builds the order that independent draws never produce: nodes lag, commits land on the fewest holders, those lose their disks during
+an outage, and everything returns in a random order. The witness set can shrink to three, so the budget allows one catalog disk
+with any number of worker disks, or several catalog disks with one, and at most two of them old.
+
+- **A last replica is put back on the replaced disk.** Turning the fault into a kill, as before, would have cancelled most rounds with
+  three worker disks. The decision and the replacement needed one lock, or two workers would each have relied on the other's copy.
+- **The foreign cluster has the same names, secrets and tables,** so only its id keeps it from answering.
+- **XX001 is excused** only while the named worker has a lost disk and another worker has a fault. The excuse for the time of
+  restoration is gone, and no run needed it.
+- The first runs with the query cache had no hit for a whole result, because `metadata_version()` is part of the key. One client now
+  reads without it. The report prints such counters, so that a mechanism which did not run shows.
+
+### Defects
+
+Eight of the first 15 seeds failed. Each ran again after the fix, except 8004, whose history was checked again.
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Seeds 8002, 8003 | **Acknowledged rows were erased without any fault.** A transaction read a table, another rebuilt it by `DROP` and `RENAME`, and the first then emptied the new table. First reads were kept by table id | A removal also fails if the transaction read another table under that name |
+| Seed 8002 | **The catalog never served again** after two replicas had set their logs aside, or lost their disks. Ratis ignores votes from empty logs once the candidate knows of a commit. The simulation's plain Raft has no such rule, and earlier tests had restarted the intact replica before its first snapshot | `RaftLink` removes the last entry from a vote. `VotingBarrier` already makes that vote safe |
+| Reading, then the simulation | **Files of a committed write were deleted,** and **a write id was handed out twice** | [durable-bookkeeping.md](durable-bookkeeping.md) |
+| Seeds 8003, 8014 | A table was unreadable although a running worker had the file: a former member of its set, or the target of an unfinished move. It would have been handed over only after the grace period, or at the next reclamation | Restoration asks former members, and four other workers per retry |
+| Seed 8012 | Spilling to a full disk gave 58030 | 53100 |
+
+Two failures were mistakes in the new checker code: it polled a removed worker (8001), and it counted an outage of two workers as
+one worker's fault (8004).
+
+**Two situations within the fault budget need an operator.** Neither loses anything, and the checker now follows the documented
+procedure, only after the faults that can cause them. That change of the test was sent to the lead for review.
+
+| Seed | Situation | Why the cluster cannot decide |
+|---|---|---|
+| 8008 | Two empty catalog replicas joined a foreign one, and all workers halted | To those three it is that cluster after the loss of two disks |
+| 8013 | An old catalog disk brought back version 5931, an unacknowledged commit that an earlier recovery to 5930 had lost | No history is discarded automatically |
+
+### Suspicions
+
+| | Result |
+|---|---|
+| Removed workers that form a read quorum behind a partition read stale | **Confirmed** on separate machines: version 11,274 instead of 11,328, with a dropped table. They cannot tell this from an outage through which P5 makes them serve. Not fixed; `nyala node remove` now names the risk. Frozen, or with one of them restarted, they refuse |
+| A foreign catalog disk without a cluster id blocks the catalog | Not beside two intact replicas, in three kinds of restart. Beside two empty ones it does; reads go on, nothing is lost, and the message blames the workers |
+| `removed_witness_reads_stale.py` exits with 1 | The refusal is right. Two restarted replicas and three silent witnesses are a possible set of holders with only two answers. After `nyala recover --without`, sync writes resume once all three are removed, and the resumed workers answer no read. Removing one of the three cannot be enough |
+| One failover took 6 s | Not reproduced, and not explained |
+| Large imports on 250 machines ended with 40003 and took effect | Not reproduced. The outcome is within the promise; the cause of the delay is unknown |
+
+XX001 also appears when the intact replicas are merely unreachable and a restoring worker is the only one left, where 57P03 would say more.
+
+### Changed tests
+
+Of the changes since `dbed90a`, two in the fence simulation accept more than before, both as the rewritten design requires: it
+wipes a worker that has halted as a fork, and it no longer expects reads after all of three workers restart without the catalog.
