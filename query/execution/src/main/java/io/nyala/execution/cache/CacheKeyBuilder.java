@@ -1,6 +1,5 @@
 package io.nyala.execution.cache;
 
-import io.nyala.plan.PlanNode.TableScan;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
