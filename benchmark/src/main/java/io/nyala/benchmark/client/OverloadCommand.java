@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -115,10 +116,15 @@ public final class OverloadCommand implements Callable<Integer> {
             runStatement(index, scenario.sql);
         }
         double sequentialSeconds = (double) (System.nanoTime() - startNanos) / 1e9 * clientCount / sequentialCount;
+        // Logins and uploads on virtual threads would delay the probes inside this process.
+        List<Connection> connections = new ArrayList<>();
+        for (int index = 0; index < clientCount; index++) {
+            connections.add(openConnection(index, "overload"));
+        }
         startNanos = System.nanoTime();
-        List<CompletableFuture<Boolean>> outcomes = IntStream.range(0, clientCount)
-                .mapToObj(index -> CompletableFuture.supplyAsync(
-                        () -> runStatement(index, scenario.sql).equals(expected), Thread::startVirtualThread))
+        List<CompletableFuture<Boolean>> outcomes = connections.stream()
+                .map(connection -> CompletableFuture.supplyAsync(
+                        () -> runAndClose(connection, scenario.sql).equals(expected), Thread.ofPlatform()::start))
                 .toList();
         String latencies = measureProbe(CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)));
         System.out.printf(
@@ -184,7 +190,15 @@ public final class OverloadCommand implements Callable<Integer> {
     }
 
     private String runStatement(int clientIndex, String sql) {
-        try (Connection connection = openConnection(clientIndex, "overload");
+        try {
+            return runAndClose(openConnection(clientIndex, "overload"), sql);
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private String runAndClose(Connection connection, String sql) {
+        try (connection;
                 Statement statement = connection.createStatement()) {
             if (sql.startsWith("COPY")) {
                 return Long.toString(connection

@@ -23,8 +23,9 @@ enum SpillCase {
     WINDOW_SKEWED(createWindow(
             "rank() OVER (PARTITION BY CASE WHEN small_key < 50 THEN -1 ELSE dense_key END ORDER BY price)")),
     WINDOW_SINGLE(createWindow("sum(small_key) OVER (ORDER BY id ROWS 100 PRECEDING)")),
+    /** The volatile filter keeps the optimizer from scanning the table twice instead. */
     SHARED_RESULT("""
-            WITH shared AS MATERIALIZED (SELECT id, unique_text, name, price, event_day FROM facts)
+            WITH shared AS MATERIALIZED (SELECT id, unique_text, name, price, event_day FROM facts WHERE random() >= 0)
             SELECT max(unique_text), max(name), sum(price), max(event_day) FROM shared
             WHERE id < (SELECT max(id) FROM shared WHERE price < 100)""");
 

@@ -41,7 +41,10 @@ final class PermitQueue {
     }
 
     private final long capacityBytes;
-    private final long minPermitBytes;
+
+    /** What a query holds besides its state: pre-aggregation tables, exchange buffers and batches in flight. */
+    private final long bufferBytes;
+
     private final Map<Long, Permit> permitsById = new HashMap<>();
     /** In arrival order. */
     private final Set<Permit> waiters = new LinkedHashSet<>();
@@ -52,7 +55,7 @@ final class PermitQueue {
 
     PermitQueue(long capacityBytes, int threadCount) {
         this.capacityBytes = capacityBytes;
-        minPermitBytes =
+        bufferBytes =
                 Math.min(BASE_PERMIT_BYTES + PERMIT_BYTES_PER_THREAD * threadCount, capacityBytes / MIN_PERMIT_DIVISOR);
     }
 
@@ -100,7 +103,7 @@ final class PermitQueue {
     private Permit enqueuePermit(ResourceRequest resources, long stateBytes) {
         long byteCount = resources.getAdmission() == Admission.EXCLUSIVE
                 ? capacityBytes
-                : Math.clamp(stateBytes, minPermitBytes, capacityBytes / MAX_PERMIT_DIVISOR);
+                : bufferBytes + Math.min(stateBytes, capacityBytes / MAX_PERMIT_DIVISOR - bufferBytes);
         Permit permit = new Permit(new Share(resources.getRoleId(), resources.getSizeClass()), byteCount);
         waiters.add(permit);
         return permit;

@@ -17,6 +17,15 @@ public final class BatchBuffer {
         }
     }
 
+    /** Allocates the strings of expectedRowCount rows like those of sample at once. */
+    public BatchBuffer(List<DataType> types, int expectedRowCount, Batch sample) {
+        columns = new ColumnBuffer[types.size()];
+        for (int index = 0; index < columns.length; index++) {
+            long stringBytes = Batches.getStringBytes(sample.getColumn(index)) * expectedRowCount / sample.rowCount();
+            columns[index] = new ColumnBuffer(types.get(index), expectedRowCount, () -> stringBytes * 9 / 8);
+        }
+    }
+
     public void appendRows(Batch batch, int[] rows, int selectedCount) {
         for (int index = 0; index < columns.length; index++) {
             columns[index].appendRows(batch.getColumn(index), rows, selectedCount);

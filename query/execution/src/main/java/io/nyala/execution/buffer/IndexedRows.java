@@ -8,6 +8,10 @@ import io.nyala.vector.Vector;
 public interface IndexedRows {
     /** Adjacent rows in memory, of which the first has the index firstRow. */
     record Page(Batch batch, int firstRow) {
+        public int getEndRow() {
+            return firstRow + batch.rowCount();
+        }
+
         boolean containsRow(int row) {
             return row >= firstRow && row - firstRow < batch.rowCount();
         }

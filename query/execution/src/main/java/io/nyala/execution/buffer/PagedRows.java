@@ -8,6 +8,7 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Objects;
 
 /**
@@ -69,44 +70,64 @@ public final class PagedRows implements IndexedRows {
     /** Reads each page at most once. */
     @Override
     public Vector[] gatherColumns(int[] columnIndexes, int[] selectedRows, int rowCount) {
-        long[] entries = new long[rowCount];
         boolean isAscending = true;
-        for (int index = 0; index < rowCount; index++) {
-            entries[index] = (long) selectedRows[index] << 32 | index;
-            isAscending &= index == 0 || selectedRows[index - 1] <= selectedRows[index];
+        for (int index = 1; index < rowCount; index++) {
+            isAscending &= selectedRows[index - 1] <= selectedRows[index];
         }
-        if (!isAscending) {
-            Arrays.sort(entries);
+        if (isAscending) {
+            return gatherAscendingRows(columnIndexes, selectedRows, rowCount);
         }
+        long[] entries = new long[rowCount];
+        Arrays.setAll(entries, index -> (long) selectedRows[index] << 32 | index);
+        Arrays.sort(entries);
+        int[] ascendingRows = new int[rowCount];
+        int[] positions = new int[rowCount];
+        for (int position = 0; position < rowCount; position++) {
+            ascendingRows[position] = (int) (entries[position] >> 32);
+            positions[(int) entries[position]] = position;
+        }
+        return Batches.gatherColumns(gatherAscendingRows(columnIndexes, ascendingRows, rowCount), positions, rowCount);
+    }
+
+    private Vector[] gatherAscendingRows(int[] columnIndexes, int[] ascendingRows, int rowCount) {
         BatchBuffer buffer = new BatchBuffer(
                 Arrays.stream(columnIndexes).mapToObj(rows.getTypes()::get).toList(), rowCount);
         int[] pageRows = new int[rowCount];
-        int[] positions = new int[rowCount];
         for (int position = 0; position < rowCount; ) {
-            Page page = getPage((int) (entries[position] >> 32));
+            Page page = getPage(ascendingRows[position]);
+            int firstRow = page.firstRow();
+            int endRow = page.getEndRow();
             int pageRowCount = 0;
-            for (; position < rowCount && page.containsRow((int) (entries[position] >> 32)); position++) {
-                pageRows[pageRowCount++] = (int) (entries[position] >> 32) - page.firstRow();
-                positions[(int) entries[position]] = position;
+            while (position < rowCount && ascendingRows[position] < endRow) {
+                pageRows[pageRowCount++] = ascendingRows[position++] - firstRow;
             }
-            Batch columns = new Batch(
-                    Batches.selectColumns(page.batch(), columnIndexes),
-                    page.batch().rowCount());
-            buffer.appendRows(columns, pageRows, pageRowCount);
+            Vector[] columns = Batches.selectColumns(page.batch(), columnIndexes);
+            if (pageRowCount == rowCount) {
+                return Batches.gatherColumns(columns, pageRows, rowCount);
+            }
+            buffer.appendRows(new Batch(columns, page.batch().rowCount()), pageRows, pageRowCount);
         }
-        Vector[] columns = buffer.build().columns();
-        return isAscending ? columns : Batches.gatherColumns(columns, positions, rowCount);
+        return buffer.build().columns();
+    }
+
+    private Batch readPage(int pageIndex) {
+        int rowCount = pageStarts[pageIndex + 1] - pageStarts[pageIndex];
+        BatchBuffer buffer = new BatchBuffer(rows.getTypes(), rowCount);
+        for (Iterator<Batch> batches = rows.readChunk(pageIndex); batches.hasNext(); ) {
+            Batch batch = batches.next();
+            if (batch.rowCount() == rowCount) {
+                return batch;
+            }
+            buffer.appendRows(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount());
+        }
+        return buffer.build();
     }
 
     private Page loadPage(int row) {
         context.checkCancellation();
         int searchResult = Arrays.binarySearch(pageStarts, Objects.checkIndex(row, getRowCount()));
         int pageIndex = searchResult >= 0 ? searchResult : -searchResult - 2;
-        BatchBuffer buffer = new BatchBuffer(rows.getTypes(), pageStarts[pageIndex + 1] - pageStarts[pageIndex]);
-        rows.readChunk(pageIndex)
-                .forEachRemaining(
-                        batch -> buffer.appendRows(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount()));
-        Page page = new Page(buffer.build(), pageStarts[pageIndex]);
+        Page page = new Page(readPage(pageIndex), pageStarts[pageIndex]);
         int slot = 0;
         for (int candidate = 1; candidate < CACHED_PAGE_COUNT; candidate++) {
             slot = lastUseTimes[candidate] < lastUseTimes[slot] ? candidate : slot;

@@ -1,6 +1,5 @@
 package io.nyala.execution.buffer;
 
-import io.nyala.common.Futures;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
@@ -242,7 +241,7 @@ public final class SpillableRows implements AutoCloseable {
     }
 
     /** Returns the first row of each chunk, followed by the row count. */
-    synchronized int[] getChunkStarts() {
+    public synchronized int[] getChunkStarts() {
         int[] starts = new int[chunks.size() + 1];
         for (int index = 0; index < chunks.size(); index++) {
             starts[index + 1] = starts[index] + chunks.get(index).rowCount;
@@ -252,11 +251,11 @@ public final class SpillableRows implements AutoCloseable {
 
     /** Waits for the disk. */
     Iterator<Batch> readChunk(int chunkIndex) {
-        Chunk chunk;
+        Supplier<Iterator<Batch>> reader;
         synchronized (this) {
-            chunk = chunks.get(chunkIndex);
+            reader = createReader(chunks.get(chunkIndex));
         }
-        return Futures.awaitResult(startRead(List.of(chunk), false));
+        return reader.get();
     }
 
     private long getReadBytes() {
@@ -354,18 +353,21 @@ public final class SpillableRows implements AutoCloseable {
         boolean readsDisk = false;
         synchronized (this) {
             for (Chunk chunk : readChunks) {
-                SpillBlock block = chunk.block;
-                readsDisk |= block != null;
-                readers.add(
-                        block == null
-                                ? Objects.requireNonNull(chunk.batches, "the rows have been released")::iterator
-                                : () -> space.readBlock(block));
+                readsDisk |= chunk.block != null;
+                readers.add(createReader(chunk));
             }
         }
         Supplier<Iterator<Batch>> read = () -> concatenateReads(readers);
         CompletableFuture<Iterator<Batch>> future =
                 readsDisk ? space.submitRead(read) : CompletableFuture.completedFuture(read.get());
         return releasesRows ? future.whenComplete((_, _) -> readChunks.forEach(this::releaseChunk)) : future;
+    }
+
+    private synchronized Supplier<Iterator<Batch>> createReader(Chunk chunk) {
+        SpillBlock block = chunk.block;
+        return block == null
+                ? Objects.requireNonNull(chunk.batches, "the rows have been released")::iterator
+                : () -> space.readBlock(block);
     }
 
     @SuppressWarnings("unchecked")

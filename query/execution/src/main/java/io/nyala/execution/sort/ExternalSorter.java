@@ -1,9 +1,11 @@
 package io.nyala.execution.sort;
 
+import io.nyala.execution.buffer.BatchBuffer;
 import io.nyala.execution.buffer.BatchSplitter;
+import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
+import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.Source;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts any number of rows in bounded memory. Threads write sorted runs, which can spill, and these are merged. */
 public final class ExternalSorter implements AutoCloseable {
@@ -93,18 +96,19 @@ public final class ExternalSorter implements AutoCloseable {
     }
 
     private Source mergeRuns(int runCount) {
-        List<Source> sources =
-                Stream.generate(() -> runs.remove().openDrain()).limit(runCount).toList();
+        List<Source> sources = Stream.generate(() -> runs.remove().openMergeDrain())
+                .limit(runCount)
+                .toList();
         return runCount == 1 ? sources.getFirst() : new SortedMerge(sources, columns, keys, context);
     }
 
-    /** Once a run has spilled, new ones go straight to disk, so that the garbage collector never promotes their rows. */
+    /** Once a run has spilled, all go to disk, so that the garbage collector neither promotes nor compacts their rows. */
     private SpillableRows createRun() {
         SpillableRows run = new SpillableRows(types, context);
-        if (runs.stream().anyMatch(SpillableRows::isSpilled)) {
-            run.startSpilling();
-        }
         runs.add(run);
+        if (runs.stream().anyMatch(SpillableRows::isSpilled)) {
+            runs.stream().filter(other -> !other.isSpilled()).forEach(SpillableRows::startSpilling);
+        }
         return run;
     }
 
@@ -119,26 +123,37 @@ public final class ExternalSorter implements AutoCloseable {
         }
     }
 
+    /** Copies its input once, into vectors of the size of a run. The other half of its grant is for their growth or the sort. */
     private final class RunWriter {
         private final WorkingSet workingSet = new WorkingSet(context);
-        private final RowStore store = new RowStore(types, workingSet.getContext());
-        private long grantedBytes;
+        private final MemoryReservation reservation = workingSet.getContext().createReservation();
+        private final long sortBytesPerRow = SortedRows.getSortBytes(1, keys);
+        private @Nullable BatchBuffer buffer;
+        private int maxRowCount;
+        private long remainingBytes;
 
         void addBatch(Batch batch) {
-            if (store.getRowCount() == 0) {
-                grantedBytes = workingSet.reserveUpTo(Math.min(
-                        MAX_RUN_WORKING_BYTES,
-                        WorkingSet.getMaxBytes(context) / Math.max(2, context.getThreadCount())));
-            }
-            store.addBatch(batch);
-            if (store.getRequiredBytes(SortedRows.getSortBytes(1, keys)) >= grantedBytes) {
+            long batchBytes = Math.max(Batches.getFlatBytes(batch), sortBytesPerRow * batch.rowCount());
+            if (buffer != null
+                    && (batch.rowCount() > maxRowCount - buffer.getRowCount() || batchBytes > remainingBytes)) {
                 writeRun();
             }
+            if (buffer == null) {
+                remainingBytes = workingSet.reserveUpTo(Math.min(
+                                MAX_RUN_WORKING_BYTES,
+                                WorkingSet.getMaxBytes(context) / Math.max(2, context.getThreadCount())))
+                        / 2;
+                maxRowCount = (int) (batch.rowCount() * Math.max(remainingBytes, batchBytes) / batchBytes);
+                buffer = new BatchBuffer(types, maxRowCount, batch);
+            }
+            buffer.appendRows(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount());
+            remainingBytes -= batchBytes;
+            reservation.setBytes(buffer.getRetainedBytes());
         }
 
         void writeRun() {
-            if (store.getRowCount() > 0) {
-                Batch batch = store.concatenateBatches();
+            if (buffer != null) {
+                Batch batch = buffer.build();
                 int rowCount = (int) Math.min(rowLimit, batch.rowCount());
                 int[] rows = new RowSorter(SortColumn.createColumns(batch, columns, keys), batch.rowCount(), rowCount)
                         .sortRows(context);
@@ -148,7 +163,8 @@ public final class ExternalSorter implements AutoCloseable {
         }
 
         void dropRows() {
-            store.close();
+            buffer = null;
+            reservation.close();
             workingSet.releaseUnusedBytes();
         }
     }

@@ -113,13 +113,20 @@ public final class SortedMerge implements Source {
     private void startStep() {
         Batch bound = findBoundingBatch();
         List<MergeInput.Slice> slices = new ArrayList<>();
+        int contributorCount = 0;
         for (MergeInput input : inputs) {
+            int previousSliceCount = slices.size();
             input.takeRows(
                     (batch, row) -> bound == null || compareRows(batch, row, bound, bound.rowCount() - 1) <= 0, slices);
+            contributorCount += slices.size() > previousSliceCount ? 1 : 0;
         }
         isInputFinished = bound == null;
         int rowCount = slices.stream().mapToInt(MergeInput.Slice::rowCount).sum();
-        if (rowCount > Batch.TARGET_ROW_COUNT && context.getThreadCount() > 1) {
+        if (contributorCount == 1) {
+            steps.add(CompletableFuture.completedFuture(slices.stream()
+                    .map(slice -> slice.batch().sliceRows(slice.firstRow(), slice.rowCount()))
+                    .toList()));
+        } else if (rowCount > Batch.TARGET_ROW_COUNT && context.getThreadCount() > 1) {
             steps.add(context.submitJob(() -> sortSlices(slices, rowCount)));
         } else if (rowCount > 0) {
             steps.add(CompletableFuture.completedFuture(sortSlices(slices, rowCount)));

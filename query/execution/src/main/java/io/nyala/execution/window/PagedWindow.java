@@ -15,6 +15,7 @@ import io.nyala.execution.pipeline.WorkingSet;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -38,30 +39,38 @@ final class PagedWindow {
     private final SegmentWriter peers;
     private final Queue<SpillableRows> derivedRows = new ConcurrentLinkedQueue<>();
     private RangeSourceFactory.@Nullable RangeReader outputReader;
+    private int[] pageStarts = new int[0];
     private int nextRow;
 
-    private PagedWindow(WindowLayout layout, NodeContext context) {
+    /** @param sortedRows empty; receives the rows of addBatch */
+    PagedWindow(WindowLayout layout, SpillableRows sortedRows, NodeContext context) {
         this.layout = layout;
         this.context = context;
         cache = new WorkingSet(context);
-        sortedRows = new SpillableRows(Columns.getTypes(layout.inputColumns()), context);
+        this.sortedRows = sortedRows;
         partitions = new SegmentWriter(layout.getPartitionIndexes(), context);
         peers = new SegmentWriter(layout.getOrderIndexes(), context);
     }
 
     /** Returns the output rows for sortedInput, which is in the order of layout.getSortKeys(). */
     static Source evaluateRows(Source sortedInput, WindowLayout layout, NodeContext context) {
-        context.addToCounter("paged windows", 1);
-        PagedWindow window = new PagedWindow(layout, context);
-        Source output = Sources.continueWith(Sources.consumeBatches(sortedInput, window::addBatch), () -> {
-            window.partitions.finishInput();
-            window.peers.finishInput();
-            return new ReadAheadSource(window::startJob);
-        });
-        return Sources.runOnClose(output, window::releaseRows);
+        PagedWindow window =
+                new PagedWindow(layout, new SpillableRows(Columns.getTypes(layout.inputColumns()), context), context);
+        return Sources.runOnClose(
+                Sources.continueWith(Sources.consumeBatches(sortedInput, window::addBatch), window::openOutput),
+                window::releaseRows);
     }
 
-    private void addBatch(Batch batch) {
+    /** Called after the last addBatch. The caller then calls releaseRows. */
+    Source openOutput() {
+        context.addToCounter("paged windows", 1);
+        partitions.finishInput();
+        peers.finishInput();
+        pageStarts = sortedRows.getChunkStarts();
+        return new ReadAheadSource(this::startJob);
+    }
+
+    void addBatch(Batch batch) {
         PagedRows.checkRowCount(sortedRows.getRowCount() + batch.rowCount(), context);
         sortedRows.addBatch(batch);
         boolean[] startsRun = new boolean[batch.rowCount()];
@@ -82,9 +91,11 @@ final class PagedWindow {
             long startNanos = System.nanoTime();
             RangeSourceFactory.RangeReader reader = getOrCreateOutputReader();
             List<Batch> batches = new ArrayList<>();
-            for (int row = firstRow; row < endRow; row += Batch.TARGET_ROW_COUNT) {
+            for (int row = firstRow; row < endRow; row += batches.getLast().rowCount()) {
                 context.checkCancellation();
-                batches.add(reader.readRows(row, Math.min(Batch.TARGET_ROW_COUNT, endRow - row)));
+                // A batch within one page shares the page's strings instead of copying them.
+                int pageEndRow = pageStarts[Math.abs(Arrays.binarySearch(pageStarts, row) + 1)];
+                batches.add(reader.readRows(row, Math.min(Batch.TARGET_ROW_COUNT, Math.min(pageEndRow, endRow) - row)));
             }
             context.statistics().addCpuNanos(System.nanoTime() - startNanos);
             return batches.iterator();
@@ -116,7 +127,7 @@ final class PagedWindow {
     }
 
     /** A job that is still running then fails, and nothing reads its result. */
-    private void releaseRows() {
+    void releaseRows() {
         sortedRows.close();
         partitions.close();
         peers.close();

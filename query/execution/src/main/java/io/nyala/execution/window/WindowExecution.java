@@ -34,6 +34,9 @@ public final class WindowExecution implements SinkFactory {
     /** Takes the rows of a window without partition keys once they exceed the memory. */
     private final ExternalSorter sorter;
 
+    /** Fills firstRows if the input is a merge, so that rows beyond the memory are written only once. */
+    private final @Nullable PagedWindow mergedWindow;
+
     private @Nullable PartitionedRows hashBuckets;
     private @Nullable SourceFactory singleBucketOutput;
 
@@ -47,10 +50,14 @@ public final class WindowExecution implements SinkFactory {
         firstRows = new SpillableRows(Columns.getTypes(layout.inputColumns()), context);
         singleBucketMemory = new WorkingSet(context);
         sorter = createSorter();
+        mergedWindow = layout.hasMergedInput() ? new PagedWindow(layout, firstRows, context) : null;
     }
 
     @Override
     public Sink createSink() {
+        if (mergedWindow != null) {
+            return Sink.createSink(mergedWindow::addBatch, () -> {}, () -> {});
+        }
         if (hasPartitionKeys()) {
             return Sink.switchSink(
                     firstRows.createSink(),
@@ -87,6 +94,9 @@ public final class WindowExecution implements SinkFactory {
         if (singleBucketOutput != null) {
             return singleBucketOutput;
         }
+        if (mergedWindow != null) {
+            return SourceFactory.createOrdered(mergedWindow::openOutput);
+        }
         if (!hasPartitionKeys()) {
             return Sources.shareItems(List.of(firstRows), rows -> evaluatePaged(rows, sorter));
         }
@@ -109,6 +119,9 @@ public final class WindowExecution implements SinkFactory {
         }
         if (buckets != null) {
             buckets.close();
+        }
+        if (mergedWindow != null) {
+            mergedWindow.releaseRows();
         }
         firstRows.close();
         sorter.close();

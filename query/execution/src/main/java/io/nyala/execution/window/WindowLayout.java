@@ -47,11 +47,17 @@ public record WindowLayout(PlanNode.Window node, List<Column> inputColumns, List
                 inputColumns, node.orderBy().stream().map(SortKey::column).toList());
     }
 
+    /** Whether the input is one partition, which one instance delivers in the order of ORDER BY. */
+    boolean hasMergedInput() {
+        return node.partitionBy().isEmpty()
+                && !node.orderBy().isEmpty()
+                && node.input() instanceof PlanNode.RemoteSource source
+                && source.mergeKeys().equals(node.orderBy());
+    }
+
     /** Returns the partition keys, followed by the keys of ORDER BY, or none if the input arrives in that order. */
     List<SortKey> getSortKeys() {
-        if (node.partitionBy().isEmpty()
-                && node.input() instanceof PlanNode.RemoteSource source
-                && source.mergeKeys().equals(node.orderBy())) {
+        if (hasMergedInput()) {
             return List.of();
         }
         List<SortKey> keys = new ArrayList<>();
