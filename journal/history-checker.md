@@ -147,6 +147,7 @@ Eight of the first 15 seeds failed. Each ran again after the fix, except 8004, w
 | Reading, then the simulation | **Files of a committed write were deleted,** and **a write id was handed out twice** | [durable-bookkeeping.md](durable-bookkeeping.md) |
 | Seeds 8003, 8014 | A table was unreadable although a running worker had the file: a former member of its set, or the target of an unfinished move. It would have been handed over only after the grace period, or at the next reclamation | Restoration asks former members, and four other workers per retry |
 | Seed 8012 | Spilling to a full disk gave 58030 | 53100 |
+| Seed 8012, second run | A worker with an old disk got the scan of an earlier version's file that it lacked. A file that was replaced during the restoration stayed missing for 15 minutes | Such files are suspect like any other, and restored after the current ones |
 
 Two failures were mistakes in the new checker code: it polled a removed worker (8001), and it counted an outage of two workers as
 one worker's fault (8004).

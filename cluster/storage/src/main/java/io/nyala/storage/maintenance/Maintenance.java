@@ -91,11 +91,6 @@ public final class Maintenance {
         });
         startLoop("inventory", Duration.ZERO, INVENTORY_INTERVAL, auditor::takeInventory);
         startLoop("copying of linked replicas", Duration.ZERO, INVENTORY_INTERVAL, linkCopier::copyLinkedReplicas);
-        startLoop(
-                "restoration of retired files",
-                Duration.ZERO,
-                INVENTORY_INTERVAL,
-                () -> restorer.restoreRetiredReplicas(directory));
         startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
         startPolling("repair", mover::moveReplicaSets);

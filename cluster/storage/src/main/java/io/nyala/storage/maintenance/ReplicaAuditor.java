@@ -66,6 +66,7 @@ final class ReplicaAuditor {
                     .forEach(file -> suspects.addFile(file.fileId()));
         }
         if (isFirstSearch || isSecondSearch) {
+            findMissingRetiredFiles(snapshot);
             earlierWriteIds.addAll(snapshot.getOpenWriteIds());
             isSecondSearchDone = isSecondSearch;
         }
@@ -74,6 +75,7 @@ final class ReplicaAuditor {
 
     /** Compares the names and sizes on disk with the current metadata, slowly. */
     void takeInventory() {
+        findMissingRetiredFiles(peers.awaitCurrentSnapshot());
         checkAllReplicas(file -> {
             throttle.acquireBytes(Throttle.FILE_OVERHEAD_BYTES);
             return directory.hasRightSize(file);
@@ -105,6 +107,12 @@ final class ReplicaAuditor {
         checkedVersion = snapshot.getVersion();
         knownSetIds = setIds;
         knownSetCount = snapshot.getReplicaSets().size();
+    }
+
+    private void findMissingRetiredFiles(MetadataSnapshot snapshot) {
+        IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
+        FileLists.findRetiredFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
+                .forEach(file -> suspects.addFile(file.fileId()));
     }
 
     private void checkAllReplicas(Predicate<FileIdentity> isIntact) {

@@ -2,6 +2,7 @@ package io.nyala.storage.maintenance;
 
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
@@ -56,7 +57,6 @@ final class ReplicaRestorer {
         List<DataFile> files =
                 FileLists.findFiles(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), fileIds::contains);
         fileIds.removeAll(files.stream().map(DataFile::fileId).collect(Collectors.toSet()));
-        fileIds.forEach(suspects::removeFile);
         List<String> errors = restoreInBatches(files, snapshot);
         if (!errors.isEmpty()) {
             LOG.error(
@@ -70,17 +70,25 @@ final class ReplicaRestorer {
                     files.size(),
                     ReplicaDirectory.getFileName(files.getFirst().fileId()));
         }
+        if (!fileIds.isEmpty()) {
+            restoreRetiredFiles(fileIds, snapshot);
+        }
     }
 
-    /** Fetches the missing files of earlier versions and dropped tables. A failure waits for the next call, and is no damage. */
-    void restoreRetiredReplicas(ReplicaDirectory directory) {
-        MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
-        List<String> errors = restoreInBatches(
-                FileLists.findRetiredFiles(
-                        snapshot,
-                        FileLists.findSetIds(snapshot, peers.getLocalName()),
-                        fileId -> !directory.containsFile(fileId)),
-                snapshot);
+    /**
+     * Handles the suspect fileIds that no table has. The file of an earlier version or a dropped table is given up once all
+     * members of its set run and cannot supply it, so that dropping a lost file's partition ends the damage.
+     */
+    private void restoreRetiredFiles(Set<Long> fileIds, MetadataSnapshot snapshot) {
+        List<DataFile> files = FileLists.findRetiredFiles(
+                snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), fileIds::contains);
+        MembershipView view = peers.membership().getView();
+        List<String> errors = restoreInBatches(files, snapshot);
+        files.stream()
+                .filter(file -> !snapshot.getReplicaSet(file.replicaSetId()).workerNames().stream()
+                        .allMatch(view::isAlive))
+                .forEach(file -> fileIds.remove(file.fileId()));
+        fileIds.forEach(suspects::removeFile);
         if (!errors.isEmpty()) {
             LOG.warn(
                     "Could not restore {} replicas of earlier versions. First error: {}",

@@ -2,10 +2,12 @@ package io.nyala.storage.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.metadata.Change;
 import io.nyala.storage.TestWorkers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +29,15 @@ class ReplicaRestorerTest {
             workers.getWorker("c")
                     .directory()
                     .linkFile(fileId, workers.getWorker("a").directory().getPath(fileId));
+            assertRestored(workers, fileId);
+        }
+    }
+
+    @Test
+    void restoresAFileThatLeftItsTableAfterItWasFoundMissing(@TempDir Path root) throws InterruptedException {
+        try (TestWorkers workers = new TestWorkers(root, "a", "b", "c")) {
+            long fileId = workers.addFile("a", "b", "c");
+            workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
             assertRestored(workers, fileId);
         }
     }
