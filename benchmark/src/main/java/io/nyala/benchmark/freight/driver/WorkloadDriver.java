@@ -43,7 +43,7 @@ public final class WorkloadDriver {
         }
     }
 
-    private record Arrival(double seconds, QueryClass queryClass, long seed) {}
+    private record Arrival(double seconds, QueryClass queryClass, long seed, boolean isStanding) {}
 
     private final FreightData data;
     private final Target target;
@@ -173,7 +173,7 @@ public final class WorkloadDriver {
                     break;
                 }
                 for (int index = 0; index < burstSize; index++) {
-                    arrivals.add(new Arrival(seconds, queryClass, chooseSeed(queryClass, random.nextLong())));
+                    arrivals.add(createArrival(seconds, queryClass, random.nextLong()));
                 }
             }
         }
@@ -181,14 +181,15 @@ public final class WorkloadDriver {
         return arrivals;
     }
 
-    /** Returns the seed of one of the standing queries of queryClass with probability repeatShare, or else freshSeed. */
-    private long chooseSeed(QueryClass queryClass, long freshSeed) {
+    /** With probability repeatShare, the arrival is one of the standing queries of queryClass. */
+    private Arrival createArrival(double seconds, QueryClass queryClass, long freshSeed) {
         SplittableRandom random = new SplittableRandom(~freshSeed);
         if (options.repeatShare == null || random.nextDouble() >= options.repeatShare) {
-            return freshSeed;
+            return new Arrival(seconds, queryClass, freshSeed, false);
         }
         long standingIndex = random.nextLong(Math.round(STANDING_QUERY_COUNT * queryClass.getShare()));
-        return options.seed + (long) queryClass.ordinal() * STANDING_QUERY_COUNT + standingIndex;
+        long seed = options.seed + (long) queryClass.ordinal() * STANDING_QUERY_COUNT + standingIndex;
+        return new Arrival(seconds, queryClass, seed, true);
     }
 
     private QueryOutcome runQuery(Arrival arrival, long dueNanos) {
@@ -205,7 +206,8 @@ public final class WorkloadDriver {
         }
         if (options.repeatShare != null) {
             // Some templates have few distinct literals, so without a tag most fresh queries would repeat too.
-            sql = "SET LOCAL query_cache_tag = '" + runId + " " + arrival.seed() + "'; " + sql;
+            String tag = arrival.isStanding() ? "standing" : runId + " " + arrival.seed();
+            sql = "SET LOCAL query_cache_tag = '" + tag + "'; " + sql;
         }
         int minWriteCount = 0;
         int workerIndex = -1;

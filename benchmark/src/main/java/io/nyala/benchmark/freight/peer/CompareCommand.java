@@ -46,6 +46,9 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--no-duckdb", description = "Omits DuckDB")
     private boolean skipsDuckDb;
 
+    @Option(names = "--no-nyala", description = "Omits Nyala")
+    private boolean skipsNyala;
+
     @Option(names = "--measure", split = ",", description = "Any of ${COMPLETION-CANDIDATES}; default all")
     private List<Measurement> measurements = List.of(Measurement.values());
 
@@ -58,7 +61,9 @@ public final class CompareCommand implements Callable<Integer> {
         List<String> urls = Files.readAllLines(urlsFile);
         WorkloadDriver.resetTables(data, urls);
         Map<String, Target> targets = new LinkedHashMap<>();
-        targets.put("Nyala", sessionIndex -> BenchmarkCluster.openConnection(urls.get(sessionIndex % urls.size())));
+        if (!skipsNyala) {
+            targets.put("Nyala", sessionIndex -> BenchmarkCluster.openConnection(urls.get(sessionIndex % urls.size())));
+        }
         if (trinoUrl != null) {
             TrinoTarget trino = new TrinoTarget(trinoUrl);
             trino.registerTables(data);

@@ -12,6 +12,9 @@ import java.util.function.Function;
 /** Finds one engine's highest rate with p99 under 2 s. Each search starts at the result of the previous one. */
 final class RateSearch {
     private static final double MAX_P99_MILLIS = 2000;
+    /** A short run accumulates less backlog at the same overload. */
+    private static final double MAX_SEARCH_P99_MILLIS = 800;
+
     private static final double RATE_STEP = 1.08;
     private static final int WARM_UP_FACTOR = 4;
 
@@ -71,7 +74,8 @@ final class RateSearch {
         if (report.countWrongAnswers() > 0) {
             throw new IllegalStateException(engineName + " returned a wrong answer");
         }
-        return report.getP99Millis() < MAX_P99_MILLIS;
+        return report.getP99Millis()
+                < (durationSeconds < traffic.durationSeconds ? MAX_SEARCH_P99_MILLIS : MAX_P99_MILLIS);
     }
 
     private RunRecord runTraffic(double rate, int durationSeconds)

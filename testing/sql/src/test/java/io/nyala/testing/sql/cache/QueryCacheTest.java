@@ -1,7 +1,6 @@
 package io.nyala.testing.sql.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
@@ -15,74 +14,18 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Changes each input of a cached query in turn, on three workers. Every test has its own facts: ids 1 to 6,000 in one file
- * for each of 6 parts. -Dnyala.oracle.seed, -Dnyala.oracle.schemas and -Dnyala.oracle.queries enlarge the random test.
- */
+/** Changes each input of a cached query in turn. -Dnyala.oracle.seed, .schemas and .queries enlarge the random test. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class QueryCacheTest {
-    private static final long HEAP_BYTES = 512 << 20;
+class QueryCacheTest extends CacheTestBase {
     private static final String TOTALS = "SELECT count(*), sum(id) FROM facts";
     private static final String STAR_JOIN =
             "SELECT name, sum(id * factor) FROM facts JOIN kinds USING (kind) GROUP BY name ORDER BY name";
-
-    private static LocalCluster cluster;
-    private Connection session;
-    private String schemaName;
-
-    /** The counters of one statement in system.queries. */
-    private record Usage(int cachedResultCount, int cachedFileCount, int scannedRowCount) {
-        static final Usage CACHED_RESULT = new Usage(1, 0, 0);
-
-        boolean isCacheUsed() {
-            return cachedResultCount + cachedFileCount > 0;
-        }
-    }
-
-    @BeforeAll
-    static void startCluster(@TempDir Path directory) {
-        cluster = LocalCluster.start(
-                directory,
-                3,
-                1,
-                HEAP_BYTES,
-                Map.of("compaction-delay", "1h", "spill-threshold", "256k", "query-threads", "3"));
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        cluster.close();
-    }
-
-    @BeforeEach
-    void createTables(TestInfo test) throws SQLException {
-        schemaName = test.getTestMethod().orElseThrow().getName().toLowerCase(Locale.ROOT);
-        session = openSession(0);
-        execute("CREATE SCHEMA " + schemaName);
-        execute("""
-                CREATE TABLE facts (id int, kind int, at timestamptz, word text, part int) PARTITIONED BY (part);
-                CREATE TABLE kinds AS SELECT i AS kind, 'name ' || i % 2 AS name, i + 1 AS factor FROM generate_series(0, 3) i""");
-        insertFacts(1, 6000, "i % 6");
-    }
-
-    @AfterEach
-    void closeSession() throws SQLException {
-        session.close();
-    }
 
     @Test
     void repeatScansOnlyNewFiles() throws SQLException {
@@ -160,6 +103,30 @@ class QueryCacheTest {
                 assertThat(execute(TOTALS)).isEqualTo("[[6000, 18003000]]");
             }
         }
+    }
+
+    @Test
+    void modifiedRowsAndEarlierVersionsSelectOtherEntries() throws SQLException {
+        String version = LocalCluster.executeSql(session, "SELECT metadata_version()")
+                .getFirst()
+                .getFirst();
+        for (int index = 0; index < 2; index++) {
+            checkQuery(TOTALS);
+            execute("UPDATE facts SET id = id + 1 WHERE part = 1");
+            checkQuery(TOTALS);
+            execute("BEGIN; DELETE FROM facts WHERE id = 2; ROLLBACK");
+            execute("DELETE FROM facts WHERE id = 2");
+        }
+        // The first update turns id 1 into a second id 2, so the total changes by 1,000 - 2 - 2 + 999.
+        assertThat(execute(TOTALS)).isEqualTo("[[5998, 18004995]]");
+        assertThat(execute(TOTALS + " FOR SYSTEM_VERSION AS OF " + version)).isEqualTo("[[6000, 18003000]]");
+    }
+
+    @Test
+    void fieldsOfOneColumnSelectOtherEntries() throws SQLException {
+        execute("CREATE TABLE boxes (size struct(width int, height int)); INSERT INTO boxes VALUES (ROW(1, 2))");
+        assertThat(execute("SELECT sum((size).width) FROM boxes")).isEqualTo("[[1]]");
+        assertThat(execute("SELECT sum((size).height) FROM boxes")).isEqualTo("[[2]]");
     }
 
     @Test
@@ -438,55 +405,5 @@ class QueryCacheTest {
                 assertThat(report.stateHitCount()).isPositive();
             }
         }
-    }
-
-    private Connection openSession(int workerIndex) throws SQLException {
-        return configureSession(cluster.openConnection(workerIndex));
-    }
-
-    /** Spreads small scans over the workers, and excludes the repeated work that would change the counters. */
-    private Connection configureSession(Connection connection) throws SQLException {
-        LocalCluster.executeSql(
-                connection, "SET node_opening_micros = 0; SET hedging = off; SET search_path = " + schemaName);
-        return connection;
-    }
-
-    private void insertFacts(int firstId, int lastId, String partExpression) throws SQLException {
-        execute("""
-                INSERT INTO facts SELECT i, i %% 4, timestamptz '2025-03-01 00:00Z' + i * interval '1 minute', 'now', %s
-                FROM generate_series(%d, %d) i""".formatted(partExpression, firstId, lastId));
-    }
-
-    private void appendFile() throws SQLException {
-        insertFacts(1, 10, "5");
-    }
-
-    private String execute(String sql) throws SQLException {
-        return LocalCluster.executeSql(session, sql).toString();
-    }
-
-    /** Asserts that sql has the same result with the cache as without it. Returns the counters of the run with it. */
-    private Usage checkQuery(String sql) throws SQLException {
-        execute("SET query_cache = off");
-        String expected = execute(sql);
-        execute("SET query_cache = on");
-        assertThat(execute(sql)).as(sql).isEqualTo(expected);
-        return readUsage(sql);
-    }
-
-    private Usage readUsage(String sql) throws SQLException {
-        try (PreparedStatement statement = session.prepareStatement("""
-                SELECT cached_result_count, cached_file_count, scanned_row_count FROM system.queries
-                WHERE text = ? ORDER BY start_time DESC LIMIT 1""")) {
-            statement.setString(1, sql);
-            ResultSet rows = statement.executeQuery();
-            assertThat(rows.next()).isTrue();
-            return new Usage(rows.getInt(1), rows.getInt(2), rows.getInt(3));
-        }
-    }
-
-    private static void assertFails(Connection connection, String sql, String sqlState) {
-        assertThatThrownBy(() -> LocalCluster.executeSql(connection, sql))
-                .hasFieldOrPropertyWithValue("SQLState", sqlState);
     }
 }
