@@ -1,0 +1,59 @@
+# The query cache
+
+## Problem
+
+Dashboards repeat their queries while data arrives, and each repeat scanned every file again. The target was 1.5 times the highest
+rate on `peer` when 60% of the queries repeat, for at most 3% when none does.
+
+## Options
+
+The plans of the freight templates decided most of this. A dashboard query reads one to three files, so dispatch costs about as
+much as its scans. The two most expensive templates group by 150,000 keys, which one file does not reduce, and others shuffle first.
+
+| Option | Verdict |
+|---|---|
+| Partial states by plan and file, on the workers | Built. It is the only one that survives appends, overwrites and moving ranges, but it helps none of the templates above |
+| Whole results by plan and all files, on the coordinator | Built on the same keys. A hit costs planning and one digest, for any plan |
+| Results by query text and metadata version | Not built. With two loads a second it would never hit, and privileges and views would need their own checks |
+| Partial states of all files on the coordinator | Not built. One replaced file loses all of them, and coordinators share nothing |
+
+**Separating the files.** A marker between files in one pipeline would have relied on every operator holding no row back. Instead each
+missing file gets its own pipeline, as an input of a union does, and a throttle bounds how many run. That compiles expressions and
+allocates buffers per file, so a first execution runs one ordinary pipeline and caches its output for the whole set of files. An
+append then still scans only new files at the first repeat.
+
+**Replica choice.** Hashing files to replicas would have changed the schedule of queries that never repeat. The coordinator remembers
+its last assignment per aggregate instead. Without that, a test's third execution scanned 304,010 rows instead of 10.
+
+**The map.** With Caffeine and four insertions per query, cache code had 6.6% of the Java samples when nothing repeated (a loaded machine,
+partly cold code): 2.0% in `put`, 1.4% in digests, of which 0.6% in `MessageDigest.getInstance`, 0.7% in encoding plans and 0.4% in
+encoding rows. On an idle machine, processor time per query was 8.37, 8.76, 8.24 and 8.29 ms with the cache off, and 8.64, 9.00, 8.96
+and 9.52 ms with it on. The guess had been well under 1%. An LRU `LinkedHashMap`, three insertions, a cloned digest and one encoding
+per subplan replaced it in one step, so their gains were not measured separately. LRU lets a flood of unique queries evict dashboards
+that refresh rarely.
+
+## How an entry could be wrong
+
+| Input or event | Why it is not |
+|---|---|
+| Snapshots, uncommitted files, `UPDATE`, `DELETE`, compaction | Files are immutable. The key has id, size, row count, checksum and partition values |
+| Schema changes | The plan has column ids, types and field paths, and the key the stored name of each column read |
+| Privileges, views, parameters, subquery results used as filters | Analysis and planning always run. Values become literals of the plan |
+| Time zone | In the key |
+| Volatile and session functions, system tables, unfolded `now()`, casts of the text `now` or `today` | The plan gets no key |
+| Dimensions | Their files and plans are in the key, across fragments. One that is not deterministic, or differs by worker, excludes the states |
+| Runtime filters and Top-N thresholds from above the aggregate | They bypass the cache |
+| Right and full joins | Their output is not a function of one file, so they are excluded |
+| A partitioned join, a satisfied receiver, an error, a cancellation | The pipeline's output is incomplete, and its listener does not run |
+| Shared partial tables | No states are cached with `instances_per_node` |
+| Backup scans, second attempts | States are a function of the key, whichever attempt wins. Only the winner's result is stored |
+| Damaged replicas | Pages are verified before use, and a failed scan stores nothing |
+
+`QueryCacheTest` changes these in turn. Its random test compared 2,874 executions of 480 queries on six schemas, with concurrent
+writes, against the cache off: 1,120 used a cached result, 460 cached states, and none differed.
+
+## Measuring
+
+Some freight templates have only about a thousand combinations of literals, so at 2,000 queries/s most of their "fresh" queries repeat.
+The driver therefore gives each fresh query its own `query_cache_tag`. The figures are in
+[performance-peers.md](../docs/performance-peers.md#repeated-queries).
