@@ -35,6 +35,15 @@ record JvmSizing(int processorCount, long memoryBytes) {
     /** From this size on, a worker's heap is tuned for speed instead of a small footprint. */
     private static final long MIN_THROUGHPUT_HEAP_BYTES = 2L << 30;
 
+    /**
+     * The part of an explicitly sized heap that a worker touches at start and keeps, as `nyala worker` does. Touching pages
+     * inside a collection triples its pause. See journal/admission.md.
+     */
+    private static final long RESERVED_HEAP_BYTES = 1L << 30;
+
+    /** All workers together reserve at most this part of the machine's memory. */
+    private static final int RESERVED_MEMORY_DIVISOR = 8;
+
     static JvmSizing forThisMachine() {
         return new JvmSizing(
                 Runtime.getRuntime().availableProcessors(),
@@ -62,18 +71,26 @@ record JvmSizing(int processorCount, long memoryBytes) {
         // Pages are touched only when used. A large start spares a busy node the full collections of heap growth.
         long initialHeapBytes =
                 role == NodeRole.WORKER && nodeProcessorCount > 1 ? heapBytes / 4 : Math.min(heapBytes, 64 * MIB);
+        boolean reservesHeap = role == NodeRole.WORKER
+                && cluster.heapBytes() >= RESERVED_HEAP_BYTES
+                && workerCount * RESERVED_HEAP_BYTES <= memoryBytes / RESERVED_MEMORY_DIVISOR
+                && initialHeapBytes <= RESERVED_HEAP_BYTES;
         // Every worker compiles the same methods, so in a dense cluster C2 costs more processor time than it saves.
         int compilerLevel = role == NodeRole.WORKER && isDense ? 1 : 4;
         List<String> options = new ArrayList<>(List.of(
                 "-XX:ActiveProcessorCount=" + nodeProcessorCount,
                 chooseCollector(heapBytes, nodeProcessorCount),
                 "-Xmx" + heapBytes / MIB + "m",
-                "-Xms" + initialHeapBytes / MIB + "m",
+                "-Xms" + (reservesHeap ? RESERVED_HEAP_BYTES : initialHeapBytes) / MIB + "m",
                 "-XX:MaxDirectMemorySize=" + Math.max(heapBytes / 2, 256 * MIB) / MIB + "m",
                 "-XX:ReservedCodeCacheSize=" + (heapBytes < 1024 * MIB ? 96 : 240) + "m",
                 "-XX:TieredStopAtLevel=" + compilerLevel,
                 "-Djdk.virtualThreadScheduler.maxPoolSize=" + (nodeProcessorCount + SPARE_CARRIER_COUNT)));
-        if (role == NodeRole.WORKER && nodeProcessorCount > 1 && heapBytes >= MIN_THROUGHPUT_HEAP_BYTES) {
+        if (reservesHeap) {
+            options.add("-XX:+AlwaysPreTouch");
+        }
+        if (reservesHeap
+                || (role == NodeRole.WORKER && nodeProcessorCount > 1 && heapBytes >= MIN_THROUGHPUT_HEAP_BYTES)) {
             // A parallel full collection would release the old generation, and the next query would touch it again.
             options.add("-XX:-UseAdaptiveGenerationSizePolicyAtMajorCollection");
             if (System.getProperty("os.name").equals("Linux")) {
