@@ -105,6 +105,7 @@ public final class InputSpool implements AutoCloseable {
     }
 
     /** Every chunk but the last is full, so none wraps around the end of the ring. */
+    @SuppressWarnings("ThreadPriorityCheck")
     private void receiveInput() {
         try {
             byte[] chunk = new byte[CHUNK_BYTES];
@@ -113,6 +114,9 @@ public final class InputSpool implements AutoCloseable {
                 long endPosition = position + length;
                 boolean isShortInput = endPosition < CHUNK_BYTES;
                 if (!isShortInput) {
+                    // A fast client never blocks this virtual thread, whose carrier also wakes the sessions of short
+                    // queries.
+                    Thread.yield();
                     waitUntil(() -> endPosition - consumedBytes <= capacityBytes);
                     file.writeBytes(position % capacityBytes, chunk, 0, length);
                 }
