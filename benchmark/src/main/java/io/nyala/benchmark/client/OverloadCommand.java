@@ -79,6 +79,12 @@ public final class OverloadCommand implements Callable<Integer> {
             description = "Any of ${COMPLETION-CANDIDATES}. Default: all but OBJECTS.")
     private List<Scenario> scenarios = List.of(Scenario.GROUPING, Scenario.JOIN, Scenario.SCAN, Scenario.COPY);
 
+    @Option(
+            names = "--drop-partitions",
+            description =
+                    "Afterwards, drops ranges of 100,000 partitions by their second key, and times an unrelated INSERT.")
+    private boolean dropsPartitions;
+
     private byte[] copyInput = new byte[0];
 
     @Override
@@ -97,14 +103,41 @@ public final class OverloadCommand implements Callable<Integer> {
                 SELECT id, id * 2654435761 %% 1000003 AS customer, (id * 31 %% 100000 / 100.0)::numeric(12,2) AS amount,
                        'REF-' || id * 2654435761 %% 1000000000039 AS reference, (id %% %d)::int AS day
                 FROM generate_series(1::bigint, %d) AS series (id)""".formatted(DAY_COUNT, rowCount));
-        measureProbe(CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS)));
-        System.out.println("idle: "
-                + measureProbe(
-                        CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS))));
+        measureIdleProbe(PROBE_QUERY);
         for (Scenario scenario : scenarios) {
             runScenario(scenario);
         }
+        if (dropsPartitions) {
+            measurePartitionDrops();
+        }
         return 0;
+    }
+
+    private void measureIdleProbe(String probeSql) throws Exception {
+        measureProbe(probeSql, startTimer(3));
+        System.out.println("idle: " + measureProbe(probeSql, startTimer(2)));
+    }
+
+    private static CompletableFuture<Void> startTimer(int delaySeconds) {
+        return CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(delaySeconds, TimeUnit.SECONDS));
+    }
+
+    private void measurePartitionDrops() throws Exception {
+        runStatement(0, "DROP TABLE IF EXISTS overload_history");
+        runStatement(0, """
+                CREATE TABLE overload_history PARTITIONED BY (depot, day) AS
+                SELECT id, id % 100 AS depot, id / 100 AS day FROM generate_series(0, 99999) AS series (id)""");
+        String probeSql = "INSERT INTO overload_target VALUES (0, 'probe')";
+        measureIdleProbe(probeSql);
+        for (int endDay : List.of(30, 395, 1000)) {
+            CompletableFuture<Long> dropMillis = startTimer(1).thenApplyAsync(_ -> {
+                long startNanos = System.nanoTime();
+                runStatement(1, "ALTER TABLE overload_history DROP PARTITION (day < %d)".formatted(endDay));
+                return (System.nanoTime() - startNanos) / 1_000_000;
+            });
+            String latencies = measureProbe(probeSql, dropMillis.thenCompose(_ -> startTimer(1)));
+            System.out.printf("DROP up to day %d: %d ms with login, %s%n", endDay, dropMillis.join(), latencies);
+        }
     }
 
     private void runScenario(Scenario scenario) throws Exception {
@@ -126,7 +159,8 @@ public final class OverloadCommand implements Callable<Integer> {
                 .map(connection -> CompletableFuture.supplyAsync(
                         () -> runAndClose(connection, scenario.sql).equals(expected), Thread.ofPlatform()::start))
                 .toList();
-        String latencies = measureProbe(CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)));
+        String latencies =
+                measureProbe(PROBE_QUERY, CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)));
         System.out.printf(
                 "%s: %.1f s (in turn %.1f s), %d failed, %d wrong, %s, %s%n",
                 scenario,
@@ -143,7 +177,7 @@ public final class OverloadCommand implements Callable<Integer> {
     }
 
     /** Probes at fixed times until end is done. A latency counts from the time at which its probe was due. */
-    private String measureProbe(CompletableFuture<?> end) throws Exception {
+    private String measureProbe(String probeSql, CompletableFuture<?> end) throws Exception {
         Queue<Long> latencyMillis = new ConcurrentLinkedQueue<>();
         AtomicInteger failureCount = new AtomicInteger();
         BlockingQueue<Connection> connections = new LinkedBlockingQueue<>();
@@ -156,7 +190,7 @@ public final class OverloadCommand implements Callable<Integer> {
                 executor.submit(() -> {
                     Connection connection = connections.take();
                     try (Statement statement = connection.createStatement()) {
-                        statement.execute(PROBE_QUERY);
+                        statement.execute(probeSql);
                     } catch (SQLException _) {
                         failureCount.incrementAndGet();
                     }
