@@ -6,7 +6,7 @@ had changed nothing (`slow-and-hot-workers.md`).
 **Method.** Ten one-core machines at scale 0.08, with 4 to 8 queries/s, show the same planning times as 250 for a twentieth of
 the cost, since what matters is the rate per coordinator. Thread priorities changed every 2 s by the wall clock on all machines,
 and queries were grouped by their arrival time. That removes the JIT's drift, which had hidden every earlier effect. JVM options
-need a restart each. One run per row, of about 110 dashboards; all answers were checked.
+need a restart each. One run per row, of about 110 dashboards; answers were not checked.
 
 ## Where the time goes
 

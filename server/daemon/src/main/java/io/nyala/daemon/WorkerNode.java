@@ -8,6 +8,7 @@ import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.daemon.warmup.CompilerPriority;
+import io.nyala.daemon.warmup.HeapGrowthLimiter;
 import io.nyala.daemon.warmup.WarmUp;
 import io.nyala.daemon.web.ClusterOverview;
 import io.nyala.daemon.web.WebBackend;
@@ -127,6 +128,7 @@ final class WorkerNode implements Node {
             return;
         }
         Settings settings = context.settings;
+        context.addResource(HeapGrowthLimiter.startLimiting(engine::getReservedBytes));
         if (CompilerPriority.IS_ENABLED) {
             context.addResource(CompilerPriority.startLowering(coordinator.getQueryRunner()::isWarm));
         }

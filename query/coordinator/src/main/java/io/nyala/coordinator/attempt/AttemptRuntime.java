@@ -1,5 +1,6 @@
 package io.nyala.coordinator.attempt;
 
+import io.nyala.health.WorkerState;
 import io.netty.buffer.ByteBuf;
 import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.schedule.Exclusions;
@@ -101,6 +102,12 @@ public final class AttemptRuntime {
             attempt.postReport(report);
             report.getFramesList().forEach(host::receiveInlineFrame);
         }
+    }
+
+    /** Whether the membership view marks the worker as slow, suspect or dead. */
+    boolean isFlagged(String workerName) {
+        WorkerInfo worker = membership.getView().findWorker(workerName);
+        return worker != null && (worker.slow() || worker.state() != WorkerState.ALIVE);
     }
 
     double getTailFactor() {

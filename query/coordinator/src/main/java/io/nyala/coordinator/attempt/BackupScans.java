@@ -82,7 +82,9 @@ final class BackupScans {
                 schedule,
                 lateNode,
                 runtime.createSchedulingInput(request, exclusions, environment.random()));
-        if (members.isEmpty() || !runtime.getBackupBudget().acquireTokens(getCostNanos(lateNode, members.size()))) {
+        if (members.isEmpty()
+                || !runtime.getBackupBudget()
+                        .acquireTokens(getPriceFactor(lateNode) * getCostNanos(lateNode, members.size()))) {
             return;
         }
         BackupSpec.Builder spec = BackupSpec.newBuilder().setGroupId(++groupCount);
@@ -147,6 +149,14 @@ final class BackupScans {
     /** Returns what the replaceable fragments of node cost the cluster when workerCount workers share them. */
     static double getCostNanos(Participant node, int workerCount) {
         return node.getReplaceableWorkNanos() + workerCount * START_NANOS;
+    }
+
+    /**
+     * In a busy cluster, backup scans make the other replicas late in turn, so the budget buys fewer. A flagged worker is not
+     * merely busy. See journal/backup-scans.md.
+     */
+    private double getPriceFactor(Participant lateNode) {
+        return runtime.isFlagged(lateNode.getWorker().name()) ? 1 : Math.pow(runtime.getTailFactor(), 3);
     }
 
     private String getCoordinatorName() {

@@ -39,6 +39,7 @@ public final class QuerySupervisor implements AutoCloseable {
 
     private static final long REPEATED_SILENCE_NANOS = 10_000_000_000L;
     private static final long PROFILE_WAIT_NANOS = 500_000_000;
+    private static final double MAX_HEDGING_TAIL_FACTOR = 4;
 
     private record PendingRetry(long dueNanos, NyalaException cause) {}
 
@@ -243,10 +244,12 @@ public final class QuerySupervisor implements AutoCloseable {
                 .map(nodeIndex -> attempt.getWorker(nodeIndex).name())
                 .toList();
         MembershipService membership = runtime.getMembership();
-        if (LoadMeter.isClusterSaturated(membership.getView()) || !triedLateNames.add(names)) {
+        boolean isExplainedByLoad = runtime.getTailFactor() > MAX_HEDGING_TAIL_FACTOR && names.stream().noneMatch(runtime::isFlagged);
+        if (isExplainedByLoad || LoadMeter.isClusterSaturated(membership.getView()) || !triedLateNames.add(names)) {
             return;
         }
         names.forEach(exclusions::avoidWorker);
+        exclusions.avoidCommonRack(names, membership.getView());
         lateNodes.nodeIndexes().forEach(nodeIndex -> membership.checkLatePeer(attempt.getWorker(nodeIndex)));
         if (lateNodes.isConfirmed()) {
             // Load hints already steer work from a busy worker. Idling it would overload the holders of its other

@@ -1,12 +1,17 @@
 package io.nyala.coordinator.schedule;
 
+import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.NodeIdentity;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What the earlier attempts of a query have shown to be faulty or slow. Confined to the query's thread. */
 public final class Exclusions {
+    private static final int MIN_RACK_COUNT = 4;
+
     private record Replica(String workerName, long fileId) {}
 
     private final Set<NodeIdentity> failedNodes = new HashSet<>();
@@ -29,6 +34,19 @@ public final class Exclusions {
     /** A later attempt uses this worker only for files that no other usable worker has. */
     public void avoidWorker(String workerName) {
         avoidedNames.add(workerName);
+    }
+
+    /** Avoids the rack of lateNames if they share one that is small, since all of it may have been cut off. */
+    public void avoidCommonRack(List<String> lateNames, MembershipView view) {
+        WorkerInfo first = view.findWorker(lateNames.getFirst());
+        Set<String> rackNames = view.getWorkers().stream()
+                .filter(worker -> first != null && worker.rack().equals(first.rack()))
+                .map(WorkerInfo::name)
+                .collect(Collectors.toSet());
+        if (rackNames.containsAll(lateNames)
+                && MIN_RACK_COUNT * rackNames.size() <= view.getWorkers().size()) {
+            avoidedNames.addAll(rackNames);
+        }
     }
 
     public void excludeReplica(String workerName, long fileId) {
