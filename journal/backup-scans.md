@@ -53,3 +53,19 @@ charged a late worker once, although its group had about five members, each with
 timeouts twice as long and the short one only for the last 1%, 330 queries/s held with a p99 of 855 ms. The timeouts now grow
 with the broadcast loads, and each member is charged. The gain of backups alone in a healthy cluster was not isolated beyond the
 dashboards' tail; they are what keeps a frozen worker or a silent rack from costing whole attempts.
+
+## Backups still collapsed a busy fleet
+
+120 workers at scale 0.48, runs of 40 to 75 s, answers not checked. Sampling the loads every 2 s showed them at 40 to 130 most of the
+time, and then at 4,000 or more on a few neighbours within 2 s. Every coordinator sent the files of a late worker to the same
+neighbours, which became late in turn. The budgets were no limit: 120 full buckets hold 60 s of work.
+
+| Variant | Rate | Backup scans in 45 s | Refused |
+|---|---|---|---|
+| As it was | 430 / 520 / 600 | 26,596 / 19,639 / not counted | 4.2% / 8.2% / 24% |
+| `hedging = off` | 520 | 0 | 0, p99 1,191 ms |
+| A backup costs the cube of the tail factor; loads fall at once when a backlog has drained. Just after a restart | 520 / 600 | About 600 | 1.4 to 2.1% / 2.6 to 3.5% |
+
+Letting the load fall at once was **a wrong guess**: a weak worker looked idle, was filled again, and its load swung between 96 and
+3,000. The slow decay is the only memory of such a worker, so it stays. The price stays too. Second attempts rose from 10 to 400
+in those runs, so a busy cluster now starts them only for flagged workers.

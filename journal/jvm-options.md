@@ -116,3 +116,13 @@ Without the adaptive policy the metadata is copied between the survivor spaces 1
 fixed young generation would not suit a 30 GB heap. In a run of several minutes the old generation grows past the pre-touched
 gigabyte before any full collection, and promotions then take 150 to 500 ms. That remains; `NYALA_RESERVED_HEAP_MIB` can cover
 the whole heap, which was not measured.
+
+## Garbage that grows the heap
+
+That was confirmed at 500 queries/s on 120 workers. One worker's heap grew from 1.0 to 1.9 GB in three minutes with no full
+collection, through more than 20 young pauses of 70 to 450 ms, and its page cache shrank to 0.6 GB. Pre-touching the whole heap would
+cost that cache from the start. `HeapGrowthLimiter` instead asks for a full collection when garbage fills the old generation's
+committed pages. It took 294 ms, once, on one of six sampled workers in 80 s of overload, and all six heaps stayed at 1.0 GB.
+
+The same logs showed a full collection of 210 to 300 ms on every sampled worker within the same 30 s, because the compiled code had
+reached `SweeperThreshold`. `bin/nyala` raises that. `small-query-path.md` has the later changes to the compilers' priorities.

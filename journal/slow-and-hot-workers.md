@@ -46,6 +46,13 @@ half. A coordinator pings each worker for which it starts a backup scan. Two wor
 until its next heartbeat, and three flagged workers flag their rack. A returning worker reports no load while it does 500
 handshakes, so coordinators weight it down by a factor of 100 that decays over 20 s.
 
+A stall of 4.5 s remained. Reading the code gave two causes. Queries share the download of a cached file, so one download from
+a silent worker held all of them, second attempts included; it now moves to a source that is not flagged. And a second attempt that
+could not be placed, because merely busy workers were among the late ones, was never tried again. A simulation with a rack cut off
+under load had passed before either fix, as it models neither. With both, 120 workers at 200 queries/s had a worst p99 of 262 ms
+over 10 s; the gain of each was not isolated. Three queries took 5 s, in three attempts each, so a second attempt now avoids the
+whole rack of its late workers.
+
 ## What bounds the fleet
 
 - **Rate.** At 300 queries/s, a minute or two after a restart, one worker's core was 49% idle: C2 compiler 14%, query thread 11%,

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.attempt;
 
-import io.nyala.health.WorkerState;
 import io.netty.buffer.ByteBuf;
 import io.nyala.coordinator.admission.LoadMeter;
 import io.nyala.coordinator.schedule.Exclusions;
@@ -10,6 +9,7 @@ import io.nyala.coordinator.schedule.SchedulingInput;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;

@@ -244,7 +244,8 @@ public final class QuerySupervisor implements AutoCloseable {
                 .map(nodeIndex -> attempt.getWorker(nodeIndex).name())
                 .toList();
         MembershipService membership = runtime.getMembership();
-        boolean isExplainedByLoad = runtime.getTailFactor() > MAX_HEDGING_TAIL_FACTOR && names.stream().noneMatch(runtime::isFlagged);
+        boolean isExplainedByLoad = runtime.getTailFactor() > MAX_HEDGING_TAIL_FACTOR
+                && names.stream().noneMatch(runtime::isFlagged);
         if (isExplainedByLoad || LoadMeter.isClusterSaturated(membership.getView()) || !triedLateNames.add(names)) {
             return;
         }
