@@ -1,5 +1,6 @@
 package io.nyala.function;
 
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,14 @@ public interface Accumulator {
      * @param groupCount greater than every group id
      */
     void addRows(int @Nullable [] groupIds, int groupCount, Vector[] arguments, int rowCount);
+
+    /**
+     * Adds counts[i] rows with entry i of values, the only argument, to group 0. Returns false, having added nothing, if
+     * this aggregate needs the rows themselves.
+     */
+    default boolean tryAddRepeatedValues(FlatVector values, int[] counts) {
+        return false;
+    }
 
     /** Like addRows, for rows that getStates of another accumulator of the same function has returned. */
     void mergeStates(int @Nullable [] groupIds, int groupCount, Vector[] states, int rowCount);

@@ -83,6 +83,25 @@ class LongBatchTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"count", "sum", "avg", "min", "max", "bit_or"})
+    void aggregatesRepeatedValuesLikeTheirRows(String name) {
+        AggregateFunction function = FunctionRegistry.getAggregate(name, List.of(DataType.BIGINT));
+        for (int trial = 0; trial < 60; trial++) {
+            Vector values = createNumbers(false);
+            int[] ids = random.ints(1 + random.nextInt(2000), 0, 1 + random.nextInt(ROW_COUNT))
+                    .toArray();
+            int[] counts = new int[ROW_COUNT];
+            Arrays.stream(ids).forEach(id -> counts[id]++);
+            Accumulator actual = function.createAccumulator(CONTEXT);
+            Accumulator expected = function.createAccumulator(CONTEXT);
+            assertThat(actual.tryAddRepeatedValues(values.toFlat(), counts)).isTrue();
+            expected.addRows(null, 1, new Vector[] {values.gatherRows(ids, ids.length)}, ids.length);
+            assertThat(actual.getResults(0, 1).getValue(function.getResultType(), 0))
+                    .isEqualTo(expected.getResults(0, 1).getValue(function.getResultType(), 0));
+        }
+    }
+
     @Test
     void searchesAdjacentTextsLikeSingleRows() {
         Column column = new Column(1, "value", DataType.TEXT);

@@ -65,6 +65,9 @@ public final class ByteCursor {
     }
 
     long readVarint() {
+        if (position < Math.min(end, availableEnd) && bytes[position] >= 0) {
+            return bytes[position++];
+        }
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int nextByte = readByte();

@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** Decodes the mix of repeated and bit-packed runs that holds levels, dictionary ids and booleans. */
 public final class HybridDecoder {
+    private static final int SHORT_RUN_COUNT = 16;
+
     private final ByteCursor input;
     private final int bitWidth;
     private int remainingCount;
@@ -34,6 +36,11 @@ public final class HybridDecoder {
             int runCount = Math.min(count - index, getRunRemainder());
             if (isPacked) {
                 BitUnpacker.unpackValues(input.bytes, packedStart, bitWidth, packedIndex, runCount, target, index);
+            } else if (runCount <= SHORT_RUN_COUNT && index <= count - SHORT_RUN_COUNT) {
+                // Later runs overwrite the excess. A constant length needs no branch.
+                for (int offset = 0; offset < SHORT_RUN_COUNT; offset++) {
+                    target[index + offset] = repeatedValue;
+                }
             } else {
                 Arrays.fill(target, index, index + runCount, repeatedValue);
             }

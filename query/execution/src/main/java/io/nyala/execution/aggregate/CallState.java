@@ -16,6 +16,7 @@ import io.nyala.plan.SortKey;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DataType;
+import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
@@ -43,6 +44,8 @@ final class CallState implements AutoCloseable {
     /** Rows of columns and the group id, which are accumulated by finishInput. */
     private final @Nullable RowStore unsortedRows;
 
+    private boolean acceptsEntries = true;
+
     CallState(AggregateLayout layout, int callIndex, NodeContext context) {
         AggregateCall call = layout.node.calls().get(callIndex);
         this.context = context;
@@ -61,6 +64,23 @@ final class CallState implements AutoCloseable {
         distinctValues = call.isDistinct() ? GroupTable.create(distinctTypes, distinctReservation) : null;
         columns.add(GROUP_COLUMN);
         unsortedRows = sortKeys.isEmpty() ? null : new RowStore(Columns.getTypes(columns), context);
+    }
+
+    /** Like addRows without keys, by dictionary entry. Returns false, having added nothing, if that is not possible. */
+    boolean tryAddEntries(Batch input, IdHistogram histogram) {
+        if (filterIndex < 0
+                && distinctValues == null
+                && unsortedRows == null
+                && argumentCount == 1
+                && acceptsEntries
+                && input.getColumn(columnIndexes[0]) instanceof DictionaryVector argument) {
+            int[] counts = histogram.countRows(argument, input.rowCount());
+            if (counts != null) {
+                acceptsEntries = accumulator.tryAddRepeatedValues(argument.dictionary(), counts);
+                return acceptsEntries;
+            }
+        }
+        return false;
     }
 
     /** @param groupIds null if there are no keys */

@@ -79,8 +79,11 @@ final class GroupAggregator implements AutoCloseable {
             return;
         }
         int[] rowGroups = assignGroups(batch);
+        IdHistogram histogram = table == null ? new IdHistogram() : null;
         for (CallState call : calls) {
-            call.addRows(batch, rowGroups, getCapacity());
+            if (histogram == null || !call.tryAddEntries(batch, histogram)) {
+                call.addRows(batch, rowGroups, getCapacity());
+            }
         }
         updateReservation();
     }

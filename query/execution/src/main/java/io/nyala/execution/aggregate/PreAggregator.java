@@ -85,7 +85,7 @@ final class PreAggregator implements AutoCloseable {
             return takeTable();
         }
         if (mode == Mode.GROWING_TABLE && groupCount >= Math.max(FIRST_SAMPLE_GROUP_COUNT, 2 * sampledGroupCount)) {
-            if (sampledGroupCount > 0 && !aggregator.hasDenseKeys() && !areNewKeysDeclining(groupCount)) {
+            if (!aggregator.hasDenseKeys() && !shouldGrow(groupCount)) {
                 enterMode(isEffective((double) groupCount / aggregatedRowCount) ? Mode.SMALL_TABLES : Mode.BYPASS);
                 return takeTable();
             }
@@ -124,7 +124,14 @@ final class PreAggregator implements AutoCloseable {
         return table;
     }
 
-    private boolean areNewKeysDeclining(int groupCount) {
+    private boolean shouldGrow(int groupCount) {
+        if (layout.readsStates() && !layout.emitsStates()) {
+            // Earlier steps have combined what they could, and a table of this size is partitioned in the end anyway.
+            return groupCount < MAX_GROUPS_PER_ROW * aggregatedRowCount;
+        }
+        if (sampledGroupCount == 0) {
+            return true;
+        }
         double earlierRate = (double) sampledGroupCount / sampledRowCount;
         double laterRate = (double) (groupCount - sampledGroupCount) / (aggregatedRowCount - sampledRowCount);
         return laterRate < Math.max(NEGLIGIBLE_GROUPS_PER_ROW, earlierRate * (1 - groupCount / (2 * MAX_DOMAIN_SIZE)));

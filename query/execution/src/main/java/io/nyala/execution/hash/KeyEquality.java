@@ -35,6 +35,15 @@ public final class KeyEquality {
                 case LongVector longs ->
                     markNullableLongs(
                             longs, leftIndexes, (LongVector) rightValues, rightIndexes, pairCount, isDifferent);
+                case DoubleVector doubles
+                when !hasNulls ->
+                    markDoubles(
+                            doubles.values(),
+                            leftIndexes,
+                            ((DoubleVector) rightValues).values(),
+                            rightIndexes,
+                            pairCount,
+                            isDifferent);
                 case BytesVector strings ->
                     markStrings(strings, leftIndexes, (BytesVector) rightValues, rightIndexes, pairCount, isDifferent);
                 default -> markValues(leftValues, leftIndexes, rightValues, rightIndexes, pairCount, isDifferent);
@@ -62,6 +71,20 @@ public final class KeyEquality {
         boolean hasDifference = false;
         for (int pair = 0; pair < pairCount; pair++) {
             if (leftValues[leftRows[pair]] != rightValues[rightRows[pair]]) {
+                isDifferent[pair] = true;
+                hasDifference = true;
+            }
+        }
+        return hasDifference;
+    }
+
+    private static boolean markDoubles(
+            double[] left, int[] leftRows, double[] right, int[] rightRows, int pairCount, boolean[] isDifferent) {
+        boolean hasDifference = false;
+        for (int pair = 0; pair < pairCount; pair++) {
+            double leftValue = left[leftRows[pair]];
+            double rightValue = right[rightRows[pair]];
+            if (leftValue != rightValue && Values.compareDoubles(leftValue, rightValue) != 0) {
                 isDifferent[pair] = true;
                 hasDifference = true;
             }

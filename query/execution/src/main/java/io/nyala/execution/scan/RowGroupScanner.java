@@ -185,7 +185,9 @@ final class RowGroupScanner {
     @Nullable
     Batch readBatch() {
         int firstRow = nextRow;
-        int stepRowCount = isSelective ? maxStepRowCount : Math.min(maxStepRowCount, Batch.TARGET_ROW_COUNT);
+        int stepRowCount = isSelective || columns.length == 0
+                ? maxStepRowCount
+                : Math.min(maxStepRowCount, Batch.TARGET_ROW_COUNT);
         int rowCount = Math.min(
                 stepRowCount - firstRow % stepRowCount, Math.min(endRow, skippedRows.getNextStart()) - firstRow);
         Batch batch = decodeRows(firstRow, rowCount);

@@ -91,6 +91,9 @@ public final class CollectingAccumulator implements Accumulator {
     private final EvaluationBudget budget;
     private final List<VectorBuilder> columns = new ArrayList<>();
     private final List<Accumulator> parameters = new ArrayList<>();
+    /** Replaces columns and rowGroups for the numbers of an ordered-set aggregate. */
+    private final @Nullable NumberLists numbers;
+
     private int[] rowGroups = new int[0];
     private int[] rowCounts = new int[0];
 
@@ -103,6 +106,10 @@ public final class CollectingAccumulator implements Accumulator {
         this.definition = definition;
         this.context = context;
         budget = new EvaluationBudget(context);
+        DataType firstType = definition.argumentTypes.getFirst();
+        numbers = definition.collectedCount == 1 && definition.skipsNulls && NumberLists.canHold(firstType)
+                ? new NumberLists(firstType)
+                : null;
         for (DataType type : definition.argumentTypes) {
             if (columns.size() < definition.collectedCount) {
                 columns.add(VectorBuilder.create(type, 0));
@@ -119,6 +126,10 @@ public final class CollectingAccumulator implements Accumulator {
         int keptCount = definition.skipsNulls && Vectors.canHaveNulls(arguments[0])
                 ? Vectors.removeNulls(arguments[0].toFlat().nulls(), rows, rowCount)
                 : rowCount;
+        if (numbers != null) {
+            numbers.addValues(arguments[0].toFlat(), rows, keptCount, groupIds, 0, rowCounts);
+            return;
+        }
         if (groupIds != null && groupCount <= keptCount / MIN_RUN_LENGTH) {
             // Storing a group's rows next to each other saves gatherGroup a cache miss per row.
             rows = sortByGroup(rows, keptCount, groupIds, new int[groupCount]);
@@ -156,6 +167,16 @@ public final class CollectingAccumulator implements Accumulator {
             int firstRow = columns.getFirst().size();
             Batch batch = decodeState(encodedRows, row);
             EvaluationBudget.addResultBytes(3 * batch.getRetainedBytes());
+            if (numbers != null) {
+                numbers.addValues(
+                        batch.getColumn(0).toFlat(),
+                        RowRanges.getSequence(batch.rowCount()),
+                        batch.rowCount(),
+                        null,
+                        StrictAccumulator.getGroup(groupIds, row),
+                        rowCounts);
+                continue;
+            }
             for (int index = 0; index < columns.size(); index++) {
                 columns.get(index).appendVector(batch.getColumn(index));
             }
@@ -208,10 +229,11 @@ public final class CollectingAccumulator implements Accumulator {
         return results.build();
     }
 
-    /** Counts the values three times, to cover the copies that getStates and getResults make. */
+    /** Counts the values three times, or twice in numbers, which copies one group at a time, to cover the copies that getStates and getResults make. */
     @Override
     public long getRetainedBytes() {
-        return 8L * rowGroups.length
+        return (numbers == null ? 0 : 2 * numbers.getRetainedBytes())
+                + 8L * rowGroups.length
                 + 8L * rowCounts.length
                 + 3
                         * columns.stream()
@@ -270,6 +292,9 @@ public final class CollectingAccumulator implements Accumulator {
 
     /** group has at least one row. */
     private FlatVector[] gatherGroup(int group) {
+        if (numbers != null) {
+            return new FlatVector[] {numbers.copyValues(group, rowCounts[group])};
+        }
         if (groupedRows == null) {
             int rowCount = columns.getFirst().size();
             groupEnds = new int[rowCounts.length];

@@ -49,6 +49,15 @@ public final class CountAccumulator implements Accumulator {
     }
 
     @Override
+    public boolean tryAddRepeatedValues(FlatVector values, int[] repeatCounts) {
+        reserveGroups(1);
+        for (int entry = 0; entry < repeatCounts.length; entry++) {
+            counts[0] += values.isNull(entry) ? 0 : repeatCounts[entry];
+        }
+        return true;
+    }
+
+    @Override
     public long getRetainedBytes() {
         return 8L * counts.length;
     }

@@ -50,6 +50,21 @@ public final class ExactSumAccumulator extends StrictAccumulator {
     }
 
     @Override
+    public boolean tryAddRepeatedValues(FlatVector values, int[] counts) {
+        long[] longs = Vectors.findLongs(values);
+        if (longs == null) {
+            return false;
+        }
+        reserveGroups(1);
+        for (int entry = 0; entry < counts.length; entry++) {
+            long count = values.isNull(entry) ? 0 : counts[entry];
+            addWideValue(0, Math.multiplyHigh(longs[entry], count), longs[entry] * count);
+            sumsAndCounts[1] += count;
+        }
+        return true;
+    }
+
+    @Override
     public long getRetainedBytes() {
         return sumsAndCounts.length * (carries == null ? 8L : 12L);
     }

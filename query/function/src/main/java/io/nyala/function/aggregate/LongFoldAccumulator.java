@@ -43,6 +43,21 @@ public final class LongFoldAccumulator extends StrictAccumulator {
     }
 
     @Override
+    public boolean tryAddRepeatedValues(FlatVector values, int[] counts) {
+        if (operation == Operation.XOR) {
+            return false;
+        }
+        int[] usedEntries = new int[counts.length];
+        int usedCount = 0;
+        for (int entry = 0; entry < counts.length; entry++) {
+            usedEntries[usedCount] = entry;
+            usedCount += -counts[entry] >>> 31;
+        }
+        addRows(null, 1, new Vector[] {values.gatherRows(usedEntries, usedCount)}, usedCount);
+        return true;
+    }
+
+    @Override
     public long getRetainedBytes() {
         return 9L * results.length;
     }

@@ -130,7 +130,7 @@ abstract class StrictAccumulator implements Accumulator {
         }
     }
 
-    private void reserveGroups(int groupCount) {
+    final void reserveGroups(int groupCount) {
         if (groupCount > capacity) {
             capacity = Math.max(groupCount, 2 * capacity);
             resizeState(capacity);

@@ -54,6 +54,23 @@ sealed interface KeyCondition {
         }
     }
 
+    /** The target equals one of any valueCount distinct values, if the first sampleRowCount rows have that many. */
+    record AnyValues(long valueCount, long sampleRowCount) implements KeyCondition {
+        @Override
+        public PlanNode createQuery(PlanNode values, ColumnAllocator allocator) {
+            // One of the values may be NULL.
+            return new Limit(
+                    Plans.createDistinct(new Limit(values, 0, sampleRowCount), values.getOutputColumns()),
+                    0,
+                    valueCount + 1);
+        }
+
+        @Override
+        public Expression createCondition(Column target, DataType type, List<List<Object>> rows) {
+            return rows.size() > valueCount ? new Membership().createCondition(target, type, rows) : Literal.TRUE;
+        }
+    }
+
     /** "target operator value" is true for one of the values. */
     record Range(ComparisonOperator operator) implements KeyCondition {
         @Override

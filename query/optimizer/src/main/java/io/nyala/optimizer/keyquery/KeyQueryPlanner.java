@@ -73,6 +73,8 @@ public final class KeyQueryPlanner {
 
     private static final double MIN_TOP_WIDTH_RATIO = 4;
     private static final double MIN_VALUES_PER_TOP_ROW = 1000;
+    private static final long SAMPLE_ROWS_PER_GROUP = 100;
+    private static final double MIN_AVOIDED_GROUP_COUNT = 100_000;
 
     private final PlanningState state;
     private final PlanningContext context;
@@ -115,6 +117,9 @@ public final class KeyQueryPlanner {
                     && join.condition().equals(Literal.TRUE)
                     && context.isEnabled(OptionalRule.QUERY_BUILD_KEYS) -> addComparisons(join, filter.condition());
             case TopN topN when context.isEnabled(OptionalRule.QUERY_TOP_KEYS) -> addTopCandidate(topN);
+            case PlanNode.Limit limit
+            when skipProjections(limit.input()) instanceof PlanNode.Aggregate aggregate
+                    && context.isEnabled(OptionalRule.QUERY_TOP_KEYS) -> addGroupCandidate(limit, aggregate);
             default -> {}
         }
     }
@@ -182,11 +187,9 @@ public final class KeyQueryPlanner {
 
     /** A TopN over many columns first finds its last sort value from the few that order and filter the rows. */
     private void addTopCandidate(TopN topN) {
-        PlanNode input = topN.input();
-        while (input instanceof Project project) {
-            input = project.input();
-        }
-        if (!(input instanceof TableScan scan) || topN.keys().isEmpty() || topN.rowCount() == 0) {
+        if (!(skipProjections(topN.input()) instanceof TableScan scan)
+                || topN.keys().isEmpty()
+                || topN.rowCount() == 0) {
             return;
         }
         Estimate rows = state.estimator().estimateNode(scan);
@@ -223,12 +226,42 @@ public final class KeyQueryPlanner {
         }
     }
 
+    /** Any groups satisfy a limit without an order, so only those of a few values of one key are computed. */
+    private void addGroupCandidate(PlanNode.Limit limit, PlanNode.Aggregate aggregate) {
+        if (limit.offset() > 0
+                || limit.rowCount() > MAX_LISTED_VALUE_COUNT
+                || !(skipProjections(aggregate.input()) instanceof TableScan scan)
+                || !isRepeatable(scan)) {
+            return;
+        }
+        Estimate rows = state.estimator().estimateNode(scan);
+        long sampleRowCount = SAMPLE_ROWS_PER_GROUP * (limit.rowCount() + 1);
+        aggregate.keys().stream()
+                .filter(key -> scan.outputs().contains(key) && isSupportedType(key.type()))
+                .max(Comparator.comparingDouble(rows.columns()::getDomainSize))
+                .filter(key -> context.acceptsRewrite(Math.min(
+                                rows.rowCount() / MIN_SCAN_COST_RATIO,
+                                rows.columns().getDomainSize(key))
+                        >= Math.max(MIN_AVOIDED_GROUP_COUNT, (double) sampleRowCount)))
+                .ifPresent(key -> candidates.add(new Candidate(
+                        PruneColumns.pruneTree(Plans.selectColumns(scan, List.of(key))),
+                        key,
+                        new KeyCondition.AnyValues(limit.rowCount(), sampleRowCount),
+                        List.of(new FilterTarget(scan, key, false)),
+                        state.planCost().estimatePlan(scan))));
+    }
+
+    private static PlanNode skipProjections(PlanNode node) {
+        return node instanceof Project project ? skipProjections(project.input()) : node;
+    }
+
     private List<KeyQuery> createQueries() {
         List<KeyQuery> queries = new ArrayList<>();
         candidates.sort(Comparator.comparingDouble(Candidate::scanNanos).reversed());
         for (int index = 0; index < candidates.size() && queries.size() < MAX_QUERY_COUNT; index++) {
             Candidate candidate = candidates.get(index);
             List<FilterTarget> targets = candidate.condition instanceof KeyCondition.Threshold
+                            || candidate.condition instanceof KeyCondition.AnyValues
                     ? candidate.targets
                     : Plans.filterList(candidate.targets, target -> context.acceptsRewrite(gainsFromPruning(target)));
             if (!targets.isEmpty()) {
