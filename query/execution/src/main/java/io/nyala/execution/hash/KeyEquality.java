@@ -1,6 +1,7 @@
 package io.nyala.execution.hash;
 
 import io.nyala.execution.buffer.Batches;
+import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
@@ -114,6 +115,7 @@ public final class KeyEquality {
             int[] rightRows,
             int pairCount,
             boolean[] isDifferent) {
+        Vectors.prefetchStrings(right, rightRows, pairCount);
         boolean hasDifference = false;
         for (int pair = 0; pair < pairCount; pair++) {
             boolean isNull = left.isNull(leftRows[pair]);

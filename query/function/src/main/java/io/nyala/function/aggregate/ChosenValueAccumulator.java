@@ -4,6 +4,9 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.cast.Padding;
 import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.kernel.Vectors;
+import io.nyala.vector.ArrayGather;
+import io.nyala.vector.BytesVector;
 import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
@@ -59,6 +62,9 @@ public final class ChosenValueAccumulator extends StrictAccumulator {
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
         FlatVector keys = Padding.removeVectorPadding(arguments[entries.length - 1], keyType);
         FlatVector storedKeys = Padding.removeVectorPadding(entries[entries.length - 1].build(), keyType);
+        if (groupIds != null && direction != 0 && storedKeys instanceof BytesVector strings) {
+            Vectors.prefetchStrings(strings, ArrayGather.gatherInts(entryIndexes, groupIds, rowCount), rowCount);
+        }
         // A group whose value is in this batch has the index ~row until the end of the batch.
         int[] changedGroups = new int[rowCount];
         int changedCount = 0;

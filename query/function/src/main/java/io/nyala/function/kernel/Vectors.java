@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Vector operations that many kernels share. */
 public final class Vectors {
+    private static final int MIN_PREFETCHED_BYTES = 128 * 1024;
+
+    @SuppressWarnings({"UnusedVariable", "NonFinalStaticField"
+    }) // Keeps the compiler from removing the loads of prefetchStrings.
+    private static int prefetchedBits;
+
     private Vectors() {}
 
     /** Returns a mask of the rows that are NULL in any of vectors, or null if none has a mask. Do not modify it. */
@@ -119,5 +125,19 @@ public final class Vectors {
     /** Removes from rows those at which nulls is true, and returns the remaining count. */
     public static int removeNulls(boolean @Nullable [] nulls, int[] rows, int rowCount) {
         return nulls == null ? rowCount : selectByMask(nulls, false, rows, rowCount, rows);
+    }
+
+    /** Loads the values at rows into the processor's cache. No load depends on another row, so the misses overlap. */
+    public static void prefetchStrings(BytesVector strings, int[] rows, int rowCount) {
+        byte[] data = strings.data();
+        if (data.length < MIN_PREFETCHED_BYTES) {
+            return;
+        }
+        int bits = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int start = Math.min(strings.starts()[rows[index]], data.length - 1);
+            bits |= data[start] | data[Math.min(start + strings.lengths()[rows[index]], data.length - 1)];
+        }
+        prefetchedBits = bits;
     }
 }

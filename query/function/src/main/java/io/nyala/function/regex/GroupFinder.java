@@ -17,8 +17,13 @@ import java.util.List;
  */
 final class GroupFinder {
     /** Assigns the groups of one node, which is known to match the range. */
-    private interface Assignment {
+    interface Assignment {
         void assignGroups(int start, int end);
+
+        /** Like assignGroups, for a range that need not match. False means only that no match was found in one scan. */
+        default boolean tryAssignGroups(int start, int end) {
+            return false;
+        }
     }
 
     private final Subject subject;
@@ -37,6 +42,12 @@ final class GroupFinder {
     void findGroups() {
         Arrays.fill(bounds, 2, bounds.length, -1);
         root.assignGroups(bounds[0], bounds[1]);
+    }
+
+    /** Like findGroups, where group 0 is only a guess. Returns false if one scan has not confirmed it. */
+    boolean tryFindGroups() {
+        Arrays.fill(bounds, 2, bounds.length, -1);
+        return root.tryAssignGroups(bounds[0], bounds[1]);
     }
 
     private Assignment compileNode(RegexNode node) {
@@ -96,15 +107,32 @@ final class GroupFinder {
         }
         int[] preferredEnds = new int[Math.min(partCount, parts.size() - 1)];
         Dfa remainder = new Dfa(new Sequence(parts.subList(preferredEnds.length, parts.size())), false, subject);
-        return (start, end) -> {
-            boolean hasPreferredEnds = findPreferredEnds(splits, remainder, start, end, preferredEnds);
-            int partStart = start;
-            for (int index = 0; index < splits.length; index++) {
-                int partEnd = index == parts.size() - 1
-                        ? end
-                        : hasPreferredEnds ? preferredEnds[index] : splits[index].findBoundary(partStart, end);
-                assignments[index].assignGroups(partStart, partEnd);
-                partStart = partEnd;
+        return new Assignment() {
+            @Override
+            public void assignGroups(int start, int end) {
+                if (!tryAssignGroups(start, end)) {
+                    assignParts(start, end, false);
+                }
+            }
+
+            @Override
+            public boolean tryAssignGroups(int start, int end) {
+                boolean isMatch = findPreferredEnds(splits, remainder, start, end, preferredEnds);
+                if (isMatch) {
+                    assignParts(start, end, true);
+                }
+                return isMatch;
+            }
+
+            private void assignParts(int start, int end, boolean hasPreferredEnds) {
+                int partStart = start;
+                for (int index = 0; index < splits.length; index++) {
+                    int partEnd = index == parts.size() - 1
+                            ? end
+                            : hasPreferredEnds ? preferredEnds[index] : splits[index].findBoundary(partStart, end);
+                    assignments[index].assignGroups(partStart, partEnd);
+                    partStart = partEnd;
+                }
             }
         };
     }

@@ -83,10 +83,16 @@ public final class RegexMatcher {
             return false;
         }
         bounds[0] = start;
+        bounds[1] = subject.end;
+        // Once a caller has read groups, one scan usually finds both the match and its groups.
+        hasGroups = isEndAnchored && groupFinder != null && groupFinder.tryFindGroups();
+        if (hasGroups) {
+            return true;
+        }
         bounds[1] = prefersShortest
                 ? anchoredMatch.findShortest(start, subject.end, null)
                 : anchoredMatch.findLongest(start, subject.end, null);
-        hasGroups = false;
+
         return bounds[1] != Dfa.NO_MATCH;
     }
 
