@@ -22,7 +22,8 @@ final class ReplicaChooser {
     /** The load at which a worker counts as half as fast. A slow machine shows as a higher load for the same work. */
     private static final double HALF_SPEED_LOAD = 25;
 
-    private static final int SATURATED_LOAD = 100;
+    /** About the highest load that one query at a time causes. */
+ private static final double SATURATED_LOAD = 120;
     private static final double MAX_LOAD_PENALTY = 500;
     private static final double SLOW_PENALTY = 1e4;
     private static final double AVOIDED_PENALTY = 1e7;
@@ -153,9 +154,9 @@ final class ReplicaChooser {
      * was divided, and dividing this one in the opposite way would leave workers idle.
      */
     private double estimateFinish(Participant candidate, double workNanos) {
-        boolean ignoresLoad = assignedWorkNanos >= occupyingWorkNanos && candidate.worker.load() <= SATURATED_LOAD;
-        return (candidate.workNanos + candidate.receivingNanos + workNanos + candidate.openingNanos)
-                * (ignoresLoad ? candidate.slowdown / candidate.loadSlowdown : candidate.slowdown);
+        double slowdown = assignedWorkNanos < occupyingWorkNanos ? candidate.slowdown
+            : candidate.slowdown / candidate.loadSlowdown * Math.clamp(candidate.worker.load() / SATURATED_LOAD, 1, MAX_LOAD_PENALTY);
+        return (candidate.workNanos + candidate.receivingNanos + workNanos + candidate.openingNanos) * slowdown;
     }
 
     /**
