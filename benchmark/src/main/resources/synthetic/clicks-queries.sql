@@ -183,3 +183,38 @@ SELECT count(*) FROM clicks WHERE regexp_replace(search_phrase, '[aeiou]+ ', '_'
 
 -- name: several_distinct_counts
 SELECT language_code, count(DISTINCT user_id), count(DISTINCT region_id), count(DISTINCT url_hash) FROM clicks GROUP BY 1 ORDER BY 1;
+
+-- The holdout queries were written after tuning. Replace them once the engine has been tuned for them.
+
+-- name: holdout_daily_users
+SELECT view_date, count(DISTINCT user_id), count(*) FROM clicks WHERE is_robot = 0 GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_view_counts
+SELECT least(view_count, 20), count(*) FROM (SELECT count(*) AS view_count FROM clicks GROUP BY user_id) AS users GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_hosts
+SELECT split_part(url, '/', 3), count(*), max(load_millis) FROM clicks GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20;
+
+-- name: holdout_any_case
+SELECT country_code, count(*) FROM clicks WHERE title ILIKE '%LOOKUP%' GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_slow_pages
+SELECT url_hash, sum(load_millis), count(*) FROM clicks WHERE load_millis > 1000 GROUP BY 1 HAVING count(*) > 3 ORDER BY 2 DESC, 1 LIMIT 50;
+
+-- name: holdout_campaigns
+SELECT campaign_tag_2, language_code, browser_id, count(*), sum(is_download)
+FROM clicks WHERE campaign_tag_2 <> '' GROUP BY 1, 2, 3 ORDER BY 4 DESC, 1, 2, 3 LIMIT 100;
+
+-- name: holdout_median_load
+SELECT browser_id, percentile_cont(0.5) WITHIN GROUP (ORDER BY load_millis) FROM clicks GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_screen_classes
+SELECT CASE WHEN screen_width < 800 THEN 'small' WHEN screen_width < 1600 THEN 'medium' ELSE 'large' END,
+  avg(window_width::integer * window_height), count(*)
+FROM clicks GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_latest_downloads
+SELECT viewed_at, user_id, url, title, referrer FROM clicks WHERE is_download = 1 AND language_code = 'ja' ORDER BY 1 DESC, view_id LIMIT 15;
+
+-- name: holdout_first_visits
+SELECT first_date, count(*) FROM (SELECT min(view_date) AS first_date FROM clicks GROUP BY client_address, browser_id) AS visitors GROUP BY 1 ORDER BY 1;

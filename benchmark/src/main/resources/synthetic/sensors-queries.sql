@@ -139,3 +139,38 @@ SELECT count(*), max(cpu_user) FROM readings WHERE device_name LIKE 'unit-12%';
 
 -- name: correlation
 SELECT round(corr(temperature, humidity)::numeric(12, 9), 6), count(temperature) FROM readings;
+
+-- The holdout queries were written after tuning. Replace them once the engine has been tuned for them.
+
+-- name: holdout_ranges
+SELECT device_id, max(temperature) - min(temperature), max(speed) FROM readings GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_daily_status
+SELECT measured_at::date, status, count(*), avg(cpu_idle) FROM readings GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- name: holdout_overloaded
+SELECT model, count(*), count(DISTINCT device_id) FROM readings JOIN devices USING (device_id) WHERE load_kg > capacity_kg GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_weighted_speed
+SELECT sum(speed * load_kg) / sum(load_kg), max(cpu_user + cpu_system) FROM readings WHERE status = 'ok';
+
+-- name: holdout_first_faults
+SELECT device_name, min(measured_at), count(*) FROM readings WHERE status IN ('fault', 'offline') GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 20;
+
+-- name: holdout_refuelings
+SELECT device_id, count(*) FROM (
+  SELECT device_id, fuel_level - lag(fuel_level) OVER (PARTITION BY device_id ORDER BY measured_at) AS fuel_change
+  FROM readings WHERE device_id % 20 = 0
+) AS changes WHERE fuel_change > 0.5 GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_one_name
+SELECT date_trunc('hour', measured_at), avg(humidity), min(fuel_level) FROM readings WHERE device_name LIKE 'unit-77%' GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_heat_map
+SELECT cpu_user / 10, cpu_system / 10, count(*) FROM readings GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- name: holdout_above_average
+SELECT count(*) FROM readings WHERE humidity > (SELECT avg(humidity) + 25.03 FROM readings);
+
+-- name: holdout_northernmost
+SELECT device_name, measured_at, latitude FROM readings WHERE speed > 100 ORDER BY latitude DESC, measured_at LIMIT 25;

@@ -48,18 +48,43 @@ public final class DictionaryIdDecoder implements ValueDecoder {
         return createVector(ArrayGather.gatherInts(scratchIds, indexes, selectedCount));
     }
 
+    /** Returns an id for each of rowCount levels: the next one for level 1, and the dictionary's size for level 0. */
+    public int[] readNullableIds(int[] levels, int rowCount) {
+        int valueCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            valueCount += levels[row];
+        }
+        int[] values = new int[rowCount];
+        ids.readValues(values, valueCount);
+        checkIds(values, valueCount);
+        int nullId = dictionary.size();
+        for (int row = rowCount - 1; row >= 0; row--) {
+            valueCount -= levels[row];
+            values[row] = nullId + ((values[valueCount] - nullId) & -levels[row]);
+        }
+        return values;
+    }
+
+    public FlatVector getDictionary() {
+        return dictionary;
+    }
+
     @Override
     public void skipValues(int count) {
         ids.readSelectedValues(NO_INDEXES, count, NO_INDEXES, 0);
     }
 
     private DictionaryVector createVector(int[] values) {
+        checkIds(values, values.length);
+        return new DictionaryVector(dictionary, values, values.length);
+    }
+
+    private void checkIds(int[] values, int count) {
         int maxId = dictionary.size() - 1;
         int signBits = 0;
-        for (int id : values) {
-            signBits |= id | (maxId - id);
+        for (int index = 0; index < count; index++) {
+            signBits |= values[index] | (maxId - values[index]);
         }
         checkFormat(signBits >= 0, "a dictionary id exceeds the dictionary");
-        return new DictionaryVector(dictionary, values, values.length);
     }
 }

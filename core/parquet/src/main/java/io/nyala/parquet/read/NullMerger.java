@@ -1,5 +1,6 @@
 package io.nyala.parquet.read;
 
+import io.nyala.parquet.encoding.DictionaryIdDecoder;
 import io.nyala.parquet.read.PageReader.DataPage;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DataType;
@@ -32,6 +33,14 @@ final class NullMerger {
         page.definitionLevels().readValues(levels, rowCount);
         if (valueLevel > 1) {
             reduceLevels(levels, valueLevel, rowCount);
+        }
+        if (selectedCount == rowCount
+                && page.values() instanceof DictionaryIdDecoder decoder
+                && decoder.getDictionary().size() > 0) {
+            return new DictionaryVector(
+                    getNullableDictionary(decoder.getDictionary()),
+                    decoder.readNullableIds(levels, rowCount),
+                    rowCount);
         }
         int valueCount = computeValueIndexes(levels, valueIndexes, rowCount);
         if (valueCount == 0) {

@@ -49,6 +49,8 @@ final class ScanTracker {
     private final Map<Integer, Scan> pendingScans = new LinkedHashMap<>();
     private final DoubleArrayList deliveredNanos = new DoubleArrayList();
     private final DoubleArrayList deliveredWorkNanos = new DoubleArrayList();
+    /** When the first node delivered, the coordinator included, or -1. */
+    private long firstDeliveryNanos = -1;
 
     /** @param tailFactor 1 in an idle cluster. In a busy one more nodes are late, and repeating their work adds load */
     ScanTracker(double tailFactor) {
@@ -71,6 +73,7 @@ final class ScanTracker {
 
     /** Records that the node itself has sent the output of its replaceable fragments. */
     void recordDelivery(int nodeIndex, long nowNanos) {
+        firstDeliveryNanos = firstDeliveryNanos < 0 ? nowNanos : firstDeliveryNanos;
         Scan scan = pendingScans.remove(nodeIndex);
         if (scan != null) {
             deliveredNanos.add((double) (nowNanos - scan.sentNanos));
@@ -90,6 +93,10 @@ final class ScanTracker {
         if (pendingScans.isEmpty() || (!hasPeers && pendingScans.size() > MAX_UNCOMPARED_NODE_COUNT)) {
             return List.of();
         }
+        if (firstDeliveryNanos < 0 && pendingScans.size() > 1) {
+            // If all nodes exceed the estimate, it is too low, and backup scans would only add work.
+            return List.of();
+        }
         double peerNanos = hasPeers ? getMedian(deliveredNanos) : 0;
         double peerWorkNanos = hasPeers ? getMedian(deliveredWorkNanos) : 0;
         boolean isTail = pendingScans.size() <= Math.max(1, deliveredCount / (TAIL_DIVISOR * tailFactor));
@@ -99,7 +106,8 @@ final class ScanTracker {
             double costNanos = scan.workNanos + OVERHEAD_NANOS;
             double timeoutNanos = hasPeers
                     ? peerFactor * peerNanos * Math.max(1, costNanos / (peerWorkNanos + OVERHEAD_NANOS))
-                    : UNCOMPARED_FACTOR * busyFactor * costNanos;
+                    : Math.max(
+                            UNCOMPARED_FACTOR * busyFactor * costNanos, TAIL_PEER_FACTOR * (double) firstDeliveryNanos);
             if (scan.groupCount < MAX_GROUP_COUNT
                     && (double) (nowNanos - scan.lastStartNanos)
                             > (timeoutNanos + MARGIN_NANOS) * (1 + scan.groupCount)) {

@@ -23,7 +23,8 @@ final class ReplicaChooser {
     private static final double HALF_SPEED_LOAD = 25;
 
     /** About the highest load that one query at a time causes. */
- private static final double SATURATED_LOAD = 120;
+    private static final double SATURATED_LOAD = 120;
+
     private static final double MAX_LOAD_PENALTY = 500;
     private static final double SLOW_PENALTY = 1e4;
     private static final double AVOIDED_PENALTY = 1e7;
@@ -39,6 +40,8 @@ final class ReplicaChooser {
     static final int LARGE_CLUSTER_WORKER_COUNT = 16;
     /** A query with this much work per worker occupies a whole small cluster. */
     private static final double MIN_OCCUPYING_NANOS = 2e6;
+    /** The estimates cover the decoding of numbers. Text and later operators make a large query cost several times that. */
+    private static final double TOTAL_WORK_PER_SCAN_WORK = 5;
 
     private static final double MAX_HOLDER_SLOWDOWN = 10;
     /** The share of one worker's time that each replica or cached copy of a file should have to give to it. */
@@ -154,9 +157,13 @@ final class ReplicaChooser {
      * was divided, and dividing this one in the opposite way would leave workers idle.
      */
     private double estimateFinish(Participant candidate, double workNanos) {
-        double slowdown = assignedWorkNanos < occupyingWorkNanos ? candidate.slowdown
-            : candidate.slowdown / candidate.loadSlowdown * Math.clamp(candidate.worker.load() / SATURATED_LOAD, 1, MAX_LOAD_PENALTY);
-        return (candidate.workNanos + candidate.receivingNanos + workNanos + candidate.openingNanos) * slowdown;
+        double busyNanos = candidate.workNanos + candidate.receivingNanos + workNanos;
+        if (assignedWorkNanos < occupyingWorkNanos) {
+            return (busyNanos + candidate.openingNanos) * candidate.slowdown;
+        }
+        return (TOTAL_WORK_PER_SCAN_WORK * busyNanos + candidate.openingNanos)
+                * (candidate.slowdown / candidate.loadSlowdown)
+                * Math.clamp(candidate.worker.load() / SATURATED_LOAD, 1, MAX_LOAD_PENALTY);
     }
 
     /**

@@ -72,6 +72,21 @@ class FragmentSchedulerTest {
     }
 
     @Test
+    void aSmallClusterDividesALargeQueryEvenlyUnlessAWorkerIsOverloaded() {
+        workers.subList(3, WORKER_COUNT).clear();
+        history.latencies().recordLatency("worker-2", 100_000_000);
+        for (int load : new int[] {0, 100, 480}) {
+            WorkerInfo worker = workers.get(1);
+            workers.set(
+                    1,
+                    new WorkerInfo(worker.name(), 1, worker.address(), "rack", WorkerState.ALIVE, load, false, false));
+            Schedule schedule = createSchedule(createFiles(27, 500_000, 1), 0);
+            assertThat(countFiles(schedule, "worker-1")).isEqualTo(load > 100 ? 3 : 9);
+            assertThat(countFiles(schedule, "worker-2")).isEqualTo(countFiles(schedule, "worker-0"));
+        }
+    }
+
+    @Test
     void deadSlowAndExcludedWorkersGetNothing() {
         setWorker(10, WorkerState.DEAD, false);
         setWorker(20, WorkerState.ALIVE, true);
