@@ -33,8 +33,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <environmentVariables>
-            <!-- The workers of these tests validate every plan after every pass. -->
-            <JDK_JAVA_OPTIONS>-ea:io.nyala.optimizer...</JDK_JAVA_OPTIONS>
+            <!-- The workers of these tests validate every plan after every pass, and check calls on the control loop. -->
+            <JDK_JAVA_OPTIONS>-ea:io.nyala.optimizer... -ea:io.nyala.rpc...</JDK_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
       </plugin>

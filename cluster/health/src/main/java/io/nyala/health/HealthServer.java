@@ -125,6 +125,7 @@ public final class HealthServer implements AutoCloseable {
     }
 
     private void publishDelta() {
+        transport.getScheduler().checkInLoop();
         MemberList.Builder delta = MemberList.newBuilder().addAllMembers(changedMembers.values());
         ByteString loadCodes = detector.getLoadCodes();
         if (!loadCodes.equals(publishedLoadCodes)) {

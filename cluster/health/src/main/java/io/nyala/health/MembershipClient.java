@@ -198,6 +198,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private void announceLocalMember() {
+        scheduler.checkInLoop();
         updateView();
         sendHeartbeat();
         peerMonitor.greetAllPeers();
@@ -301,6 +302,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private void putMember(Member member) {
+        scheduler.checkInLoop();
         members.put(member.getName(), member);
         monitorPeer(member);
     }

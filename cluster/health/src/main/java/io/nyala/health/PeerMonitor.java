@@ -68,6 +68,7 @@ final class PeerMonitor {
 
     /** Call with each new record of a peer. A new incarnation counts as reachable until a greeting fails. */
     void updatePeer(Member member) {
+        transport.getScheduler().checkInLoop();
         Peer peer = peers.get(member.getName());
         if (peer != null && peer.member.getIncarnation() == member.getIncarnation()) {
             peer.member = member;
@@ -163,6 +164,7 @@ final class PeerMonitor {
     }
 
     private void setReachable(Peer peer, boolean reachable) {
+        transport.getScheduler().checkInLoop();
         if (peer.reachable != reachable) {
             peer.reachable = reachable;
             owner.handleReachabilityChange();

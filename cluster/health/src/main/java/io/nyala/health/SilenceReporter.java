@@ -25,6 +25,7 @@ final class SilenceReporter {
     }
 
     void pingPeer(WorkerInfo peer) {
+        transport.getScheduler().checkInLoop();
         if (!pingedNames.add(peer.name())) {
             return;
         }

@@ -24,6 +24,11 @@ final class EventLoopScheduler implements Scheduler {
         return System.nanoTime();
     }
 
+    @Override
+    public boolean isInLoop() {
+        return eventLoop.inEventLoop();
+    }
+
     /** Drops task if the event loop has been shut down. */
     @Override
     public void execute(Runnable task) {

@@ -9,6 +9,15 @@ import java.util.concurrent.Executor;
  * not block. Protocol logic that takes its time and threads from here runs unchanged in a simulation.
  */
 public interface Scheduler extends Executor, MonotonicClock {
+    /** Whether the calling thread is the one that runs this loop's tasks. */
+    boolean isInLoop();
+
+    /** Call before using state that is confined to this loop. It has an effect only if assertions are enabled. */
+    default void checkInLoop() {
+        assert isInLoop()
+                : "thread " + Thread.currentThread().getName() + " uses state that is confined to the control loop";
+    }
+
     /** Runs task once after delay. */
     Registration schedule(Duration delay, Runnable task);
 

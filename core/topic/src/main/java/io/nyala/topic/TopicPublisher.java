@@ -93,6 +93,7 @@ public final class TopicPublisher {
 
     /** Moves the subscriber on connection, if any, to the start of the first slice. Call on the scheduler. */
     public void prioritizeSubscriber(Connection connection) {
+        scheduler.checkInLoop();
         Subscription subscription = subscriptions.get(connection);
         if (subscription != null) {
             subscriptions.putFirst(connection, subscription);
@@ -156,6 +157,7 @@ public final class TopicPublisher {
     }
 
     private void removeSubscription(Connection connection) {
+        scheduler.checkInLoop();
         Subscription subscription = subscriptions.remove(connection);
         if (subscription != null) {
             waitingSubscriptions.remove(subscription);
@@ -218,6 +220,7 @@ public final class TopicPublisher {
 
     /** Returns the number of bytes sent. */
     private int sendUpdate(Subscription subscription) {
+        scheduler.checkInLoop();
         if (!canSend(subscription)) {
             return 0;
         }

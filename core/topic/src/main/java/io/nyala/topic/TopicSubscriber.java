@@ -133,6 +133,7 @@ public final class TopicSubscriber implements AutoCloseable {
     }
 
     private void sendSubscribe(TopicCursor cursor) {
+        scheduler.checkInLoop();
         if (subscription != null) {
             return;
         }
@@ -153,6 +154,7 @@ public final class TopicSubscriber implements AutoCloseable {
     }
 
     private void endSubscription(Subscription ended) {
+        scheduler.checkInLoop();
         if (subscription != ended) {
             return;
         }

@@ -118,6 +118,7 @@ final class BulkStager {
         }
 
         private void startTransfer(NodeAddress source) {
+            scheduler.checkInLoop();
             WorkerRegistry.Worker worker = pendingWorkers.poll();
             if (worker == null) {
                 if (runningCount == 0) {

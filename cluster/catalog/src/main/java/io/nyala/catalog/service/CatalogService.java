@@ -149,6 +149,7 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void followLeadership() {
+        scheduler.checkInLoop();
         long term = runtime.log().getLeaderTerm();
         if (term != announcer.getAnnouncement().getTerm()) {
             restartRole(term);
@@ -157,6 +158,7 @@ public final class CatalogService implements AutoCloseable {
 
     /** Stops serving, and starts to verify unless term is 0. */
     private void restartRole(long term) {
+        scheduler.checkInLoop();
         if (leader != null) {
             leader.stop();
         }
@@ -182,6 +184,7 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void startServing(long term) {
+        scheduler.checkInLoop();
         LOG.info(
                 "Serving metadata version {} in term {}",
                 runtime.store().getState().getVersion(),

@@ -74,6 +74,7 @@ final class LogVerifier {
 
     /** Call after every report and tick. */
     void advanceVerification() {
+        runtime.transport().getScheduler().checkInLoop();
         if (!runningStep.isDone() || verified.isDone() || stopped) {
             return;
         }

@@ -50,6 +50,7 @@ final class ReportValidator {
 
     /** Starts a new round if there is no valid one. Call at the start and at every tick. */
     void confirmLeadership() {
+        runtime.transport().getScheduler().checkInLoop();
         if (validRound != NO_ROUND || confirming) {
             return;
         }

@@ -148,6 +148,7 @@ final class ServingLeader {
     }
 
     void handleReport(WorkerRegistry.Worker worker, WorkerRegistry.@Nullable Worker previous) {
+        scheduler.checkInLoop();
         validator.handleReport(worker, previous);
         syncTracker.releaseWaiters();
         if (previous == null
@@ -262,6 +263,7 @@ final class ServingLeader {
     }
 
     private void updateWitnesses() {
+        scheduler.checkInLoop();
         if (stopped || !runningWitnessChange.isDone()) {
             return;
         }

@@ -66,6 +66,7 @@ final class FenceRound {
     }
 
     private void evaluateReplies() {
+        scheduler.checkInLoop();
         if (result.isDone()) {
             return;
         }

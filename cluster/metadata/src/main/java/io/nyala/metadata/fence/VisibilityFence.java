@@ -89,6 +89,7 @@ public final class VisibilityFence {
     }
 
     private CompletableFuture<Void> runRound(FenceRound round) {
+        scheduler.checkInLoop();
         return round.start().whenComplete((_, error) -> {
             awaitedNames = error == null ? List.of() : round.listAwaitedNodes();
             if (error != null) {
@@ -98,6 +99,7 @@ public final class VisibilityFence {
     }
 
     private void enqueueRequest(Request request) {
+        scheduler.checkInLoop();
         queuedRequests.add(request);
         startRound();
     }

@@ -122,6 +122,7 @@ final class CatalogLink implements AutoCloseable {
 
     /** Returns the refusal if a majority of the catalog replicas is of another cluster. Call on the scheduler. */
     Optional<String> findClusterMismatch() {
+        scheduler.checkInLoop();
         List<ConnectionClosedException> refusals = endpoints.stream()
                 .flatMap(endpoint -> Stream.ofNullable(endpoint.lastFailure))
                 .filter(failure -> failure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER)
@@ -137,6 +138,7 @@ final class CatalogLink implements AutoCloseable {
 
     /** Reports to the leader, or to every replica while none serves. Call on the scheduler. */
     void sendReports() {
+        scheduler.checkInLoop();
         for (Endpoint endpoint : endpoints) {
             if (leader == null || endpoint.announcement.getLeading()) {
                 sendReport(endpoint);
@@ -219,6 +221,7 @@ final class CatalogLink implements AutoCloseable {
 
     /** A leader is left as soon as a later one verifies, whose history may lack the last deltas of the former. */
     private void updateLeader() {
+        scheduler.checkInLoop();
         recoveryStatus = endpoints.stream()
                 .map(endpoint -> endpoint.announcement)
                 .max(Comparator.comparingLong(LeaderAnnouncement::getTerm)

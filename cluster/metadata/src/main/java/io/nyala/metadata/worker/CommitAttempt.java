@@ -104,6 +104,7 @@ final class CommitAttempt {
     }
 
     private void giveUp() {
+        scheduler.checkInLoop();
         if (undecidedCount == 0 || request.getCommitId() == 0) {
             result.completeExceptionally(new NyalaException(
                             SqlState.CANNOT_CONNECT_NOW, "cannot change data or metadata now: " + lastObstacle)

@@ -46,6 +46,7 @@ final class WitnessStatus {
 
     /** Returns the number of long pauses of this process so far. Call at least once a second. */
     long countPauses() {
+        scheduler.checkInLoop();
         long nowNanos = scheduler.getNanos();
         if (nowNanos - lastTickNanos > PAUSE_NANOS) {
             pauseCount++;

@@ -136,6 +136,7 @@ public final class ReplicaReports {
     }
 
     private void publishReport() {
+        peers.transport().getScheduler().checkInLoop();
         ReplicaReport.Builder builder = ReplicaReport.newBuilder();
         if (isDiskChecked && suspects.getFileCount() <= MAX_SUSPECT_COUNT) {
             builder.setIsComplete(true).addAllSuspectFileIds(new TreeSet<>(suspects.copyFileIds()));

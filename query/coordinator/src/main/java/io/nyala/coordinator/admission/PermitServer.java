@@ -145,6 +145,7 @@ public final class PermitServer {
     }
 
     private void releaseHold(long permitId) {
+        transport.getScheduler().checkInLoop();
         Hold hold = holds.remove(permitId);
         if (hold != null) {
             hold.registrations().forEach(Registration::close);

@@ -150,6 +150,12 @@ public final class SimulatedTransport implements RpcTransport, Scheduler {
         return simulator.getNanos();
     }
 
+    /** A simulation runs on one thread. */
+    @Override
+    public boolean isInLoop() {
+        return true;
+    }
+
     @Override
     public void execute(Runnable task) {
         simulator.schedule(Duration.ZERO, () -> runTask(task));
