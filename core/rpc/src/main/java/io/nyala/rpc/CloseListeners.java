@@ -1,5 +1,6 @@
 package io.nyala.rpc;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,9 @@ import org.slf4j.LoggerFactory;
 public final class CloseListeners {
     private static final Logger LOG = LoggerFactory.getLogger(CloseListeners.class);
 
+    @GuardedBy("this")
     private final Map<Object, Consumer<ConnectionClosedException>> listeners = new LinkedHashMap<>();
+
     private volatile @Nullable ConnectionClosedException cause;
 
     /** Returns null while the connection is open. */

@@ -1,5 +1,6 @@
 package io.nyala.topic;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,8 +13,14 @@ import java.util.TreeMap;
  */
 public final class TopicLog {
     private final long retainedBytes;
+
+    @GuardedBy("this")
     private final NavigableMap<Long, ByteString> deltas = new TreeMap<>();
+
+    @GuardedBy("this")
     private long lastVersion;
+
+    @GuardedBy("this")
     private long sizeBytes;
 
     /** Creates an empty log at version. It drops the oldest deltas beyond retainedBytes, but never the newest. */

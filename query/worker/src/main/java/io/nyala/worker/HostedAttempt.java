@@ -1,5 +1,6 @@
 package io.nyala.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.ExecutionStatistics;
@@ -49,15 +50,35 @@ final class HostedAttempt implements StreamListener {
     private final Consumer<NodeReport> reporter;
     private final long arrivalNanos;
     private final CompletableFuture<Void> endFuture = new CompletableFuture<>();
+
+    @GuardedBy("this")
     private final List<Outbox> outboxes = new ArrayList<>();
+
+    @GuardedBy("this")
     private final List<Frame> inlineFrames = new ArrayList<>();
+
+    @GuardedBy("this")
     private final BitSet scanningFragmentIds = new BitSet();
+
+    @GuardedBy("this")
     private int unfinishedOutputCount;
+
+    @GuardedBy("this")
     private int undeliveredScanCount;
+
+    @GuardedBy("this")
     private long setupNanos;
+
+    @GuardedBy("this")
     private long meteredNanos;
+
+    @GuardedBy("this")
     private boolean isProfiled;
+
+    @GuardedBy("this")
     private boolean isEnded;
+
+    @GuardedBy("this")
     private @Nullable QueryHandle handle;
 
     HostedAttempt(
@@ -289,12 +310,14 @@ final class HostedAttempt implements StreamListener {
         endFuture.complete(null);
     }
 
+    @GuardedBy("this")
     private void meterLoad(ExecutionStatistics statistics) {
         long demandNanos = statistics.cpuNanos() + statistics.queuedNanos();
         host.demandListener().recordDemand(demandNanos - meteredNanos, statistics.cpuNanos());
         meteredNanos = demandNanos;
     }
 
+    @GuardedBy("this")
     private NodeReport.Builder takeInlineFrames() {
         NodeReport.Builder report = createReport().addAllFrames(inlineFrames);
         inlineFrames.clear();
@@ -308,6 +331,7 @@ final class HostedAttempt implements StreamListener {
                 .setBackupId(backupId);
     }
 
+    @GuardedBy("this")
     private FragmentProfile createProfile(FragmentStatistics fragment, boolean includesCounters) {
         FragmentProfile.Builder profile = FragmentProfile.newBuilder()
                 .setFragmentId(fragment.fragmentId())

@@ -1,5 +1,6 @@
 package io.nyala.daemon;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -35,10 +36,13 @@ final class NodeContext implements AutoCloseable {
     final @Nullable Instant certificateExpiry;
     final NettyTransport transport;
     final HttpServer httpServer = new HttpServer();
-    /** Completes when the operator has removed this worker for good. */
+    /** Completes when the operator has removed this worker permanently. */
     final CompletableFuture<@Nullable Void> removal = new CompletableFuture<>();
 
+    @GuardedBy("this")
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private boolean modulesStopped;
 
     NodeContext(Settings settings) {

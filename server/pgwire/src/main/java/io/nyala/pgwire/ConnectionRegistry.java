@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.setting.RoleLimit;
@@ -20,8 +21,13 @@ final class ConnectionRegistry {
     private final Map<BackendKey, PgConnection> connections = new ConcurrentHashMap<>();
 
     private final SecureRandom random = new SecureRandom();
+
+    @GuardedBy("this")
     private final Map<Integer, Integer> sessionCountsByRoleId = new HashMap<>();
+
     private final int maxSessionCount;
+
+    @GuardedBy("this")
     private int sessionCount;
 
     ConnectionRegistry(int maxSessionCount) {

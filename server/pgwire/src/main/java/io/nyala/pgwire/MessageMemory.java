@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.memory.MemoryQuota;
 
 /**
@@ -13,7 +14,11 @@ final class MessageMemory implements AutoCloseable {
     private static final int COPY_COUNT = 3;
 
     private final MemoryQuota quota;
+
+    @GuardedBy("this")
     private long heldBytes;
+
+    @GuardedBy("this")
     private boolean isClosed;
 
     MessageMemory(MemoryQuota quota) {

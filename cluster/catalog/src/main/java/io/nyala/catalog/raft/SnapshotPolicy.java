@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 
 /** Decides when a replica writes a snapshot, which bounds its log and the replay at its next start. Thread-safe. */
@@ -14,10 +15,20 @@ final class SnapshotPolicy {
     private static final long ENTRY_OVERHEAD_BYTES = 8 << 10;
 
     private final int maxEntryCount;
+
+    @GuardedBy("this")
     private long entryCount;
+
+    @GuardedBy("this")
     private long logBytes;
+
+    @GuardedBy("this")
     private long applyNanos;
+
+    @GuardedBy("this")
     private long lastSnapshotBytes;
+
+    @GuardedBy("this")
     private long lastSnapshotNanos;
 
     SnapshotPolicy(int maxEntryCount) {

@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.fence.RecoveryState;
@@ -25,12 +26,25 @@ public final class VotingBarrier {
 
     private final List<String> replicaNames;
     private final String localName;
+
+    @GuardedBy("this")
     private RecoveryState localState;
+
+    @GuardedBy("this")
     private boolean open;
+
+    @GuardedBy("this")
     private boolean termComparedWithAll;
+
+    @GuardedBy("this")
     private long term;
+
+    @GuardedBy("this")
     private TermIndex lastEntry = TermIndex.INITIAL_VALUE;
+
     private @Nullable TermIndex catchUpTarget;
+
+    @GuardedBy("this")
     private Map<String, ReplicaStatus> peerStatuses = Map.of();
 
     /** @param localState EMPTY or RESTARTED */
@@ -137,6 +151,7 @@ public final class VotingBarrier {
         return open && (preVote || candidateTerm > term) && candidateLastEntry.compareTo(lastEntry) >= 0;
     }
 
+    @GuardedBy("this")
     private void compareLogs(Map<String, ReplicaStatus> statuses, long unusedTerm) {
         boolean comparedWithAll = statuses.size() == replicaNames.size() - 1;
         TermIndex highestEntry = statuses.values().stream()
@@ -160,6 +175,7 @@ public final class VotingBarrier {
     }
 
     /** The replica has caught up once it has all that a serving leader, whom it may follow, had after its start. */
+    @GuardedBy("this")
     private void checkCaughtUp(TermIndex ownLastEntry) {
         if (catchUpTarget == null) {
             peerStatuses.values().stream()
@@ -171,6 +187,7 @@ public final class VotingBarrier {
         }
     }
 
+    @GuardedBy("this")
     private Map<String, RecoveryState> collectStates(Map<String, ReplicaStatus> statuses, long leaderTerm) {
         Map<String, RecoveryState> states = new LinkedHashMap<>();
         for (String name : replicaNames) {

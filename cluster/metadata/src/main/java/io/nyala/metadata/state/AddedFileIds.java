@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.Manifest;
 import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.manifest.PackedManifest;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * collected on first use, since most workers hold no file of a given write.
  */
 final class AddedFileIds implements LongPredicate {
+    @GuardedBy("this")
     private final List<Blob> manifests = new ArrayList<>();
+
+    @GuardedBy("this")
     private @Nullable LongSet fileIds;
 
     synchronized void addManifests(List<Blob> addedManifests) {

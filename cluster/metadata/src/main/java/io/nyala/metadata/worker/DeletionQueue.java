@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.state.MetadataState;
 import java.util.ArrayDeque;
@@ -16,8 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class DeletionQueue {
     private static final int MAX_HELD_COUNT = 100_000;
 
+    @GuardedBy("this")
     private final Queue<FileDeletion> heldDeletions = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private @Nullable Consumer<FileDeletion> listener;
+
+    @GuardedBy("this")
     private @Nullable Supplier<MetadataState> stateSource;
 
     /** Beyond MAX_HELD_COUNT records are dropped, which leaves unused files on the disk and loses nothing. */
@@ -43,6 +49,7 @@ final class DeletionQueue {
         deliverDeletions();
     }
 
+    @GuardedBy("this")
     private void deliverDeletions() {
         while (listener != null && stateSource != null && !heldDeletions.isEmpty()) {
             FileDeletion deletion = heldDeletions.remove();

@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -50,6 +51,8 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     private final Supplier<List<NodeAddress>> blobSources;
     private final BlobServer blobServer;
     private final TopicSubscriber subscriber;
+
+    @GuardedBy("this")
     private CompletableFuture<MetadataState> runningCopy = CompletableFuture.completedFuture(MetadataState.INITIAL);
 
     /**

@@ -1,5 +1,6 @@
 package io.nyala.storage.external;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.ColumnSketch;
@@ -59,9 +60,17 @@ final class ImportMessages {
     /** Collects inspections. Thread-safe. */
     static final class ResponseBuilder {
         private final LinkImportResponse.Builder response = LinkImportResponse.newBuilder();
+
+        @GuardedBy("this")
         private final Map<ColumnMapping, Integer> mappingIndexes = new HashMap<>();
+
+        @GuardedBy("this")
         private final Set<String> warnings = new LinkedHashSet<>();
+
+        @GuardedBy("this")
         private final List<FileAttributes> fileAttributes = new ArrayList<>();
+
+        @GuardedBy("this")
         private WriteStatistics statistics = WriteStatistics.EMPTY;
 
         synchronized void addFile(ImportLink link, Inspection inspection) {

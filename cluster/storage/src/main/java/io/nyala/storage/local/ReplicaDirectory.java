@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -35,6 +36,8 @@ public final class ReplicaDirectory {
     private final Path temporaryDirectory;
     private final FileSyncer syncer = new FileSyncer();
     private final AtomicLong temporaryCount = new AtomicLong();
+
+    @GuardedBy("this")
     private final Long2ObjectMap<LongSet> fileIdsByWriteId = new Long2ObjectOpenHashMap<>();
 
     /** Creates the layout under root if it is absent, and deletes the temporary files of the previous process. */

@@ -1,5 +1,6 @@
 package io.nyala.storage.maintenance;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.Column;
 import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.DataFile;
@@ -26,8 +27,14 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
     private final List<Column> columns;
     private final Iterator<DataFile> files;
     private final Function<DataFile, OpenFile> opener;
+
+    @GuardedBy("this")
     private @Nullable OpenFile input;
+
+    @GuardedBy("this")
     private Supplier<@Nullable Batch> reader = () -> null;
+
+    @GuardedBy("this")
     private @Nullable Batch nextBatch;
 
     MergedRows(TableMetadata table, List<Column> columns, List<DataFile> files, Function<DataFile, OpenFile> opener) {
@@ -70,6 +77,7 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
         }
     }
 
+    @GuardedBy("this")
     private void openFile(DataFile file) {
         close();
         OpenFile opened = opener.apply(file);

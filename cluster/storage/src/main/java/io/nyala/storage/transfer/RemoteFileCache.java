@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.storage.ReplicaFailureException;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
@@ -40,7 +41,11 @@ public final class RemoteFileCache {
     private final String localName;
     private final long capacityBytes;
     private final Semaphore downloadPermits = new Semaphore(MAX_CONCURRENT_DOWNLOADS, true);
+
+    @GuardedBy("this")
     private final Map<FileIdentity, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+    @GuardedBy("this")
     private long usedBytes;
 
     public RemoteFileCache(

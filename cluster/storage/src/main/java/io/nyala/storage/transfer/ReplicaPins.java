@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.metadata.ReplicaSet;
 import java.time.Duration;
@@ -17,6 +18,8 @@ public final class ReplicaPins {
     private record Pin(ReplicaSet baseSet, long startNanos) {}
 
     private final MonotonicClock clock;
+
+    @GuardedBy("this")
     private final Map<Integer, Pin> pinsBySetId = new HashMap<>();
 
     public ReplicaPins(MonotonicClock clock) {

@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -32,7 +33,11 @@ public final class RestoreSource {
 
     private final RpcTransport transport;
     private final List<NodeAddress> catalogAddresses;
+
+    @GuardedBy("this")
     private long expiryNanos = System.nanoTime();
+
+    @GuardedBy("this")
     private Optional<BackupDirectory> directory = Optional.empty();
 
     public RestoreSource(RpcTransport transport, List<NodeAddress> catalogAddresses) {

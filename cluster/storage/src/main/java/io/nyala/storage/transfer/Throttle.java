@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.time.Duration;
@@ -16,6 +17,8 @@ public final class Throttle {
 
     private final long bytesPerSecond;
     private final long minCostBytes;
+
+    @GuardedBy("this")
     private long nextFreeNanos = System.nanoTime();
 
     public Throttle(long bytesPerSecond) {

@@ -1,5 +1,6 @@
 package io.nyala.storage.write;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.FileIds;
@@ -9,6 +10,8 @@ public final class FileIdRange {
     private final long writeId;
     private final int firstSequence;
     private final int endSequence;
+
+    @GuardedBy("this")
     private int nextSequence;
 
     public FileIdRange(long writeId, int firstSequence, int endSequence) {

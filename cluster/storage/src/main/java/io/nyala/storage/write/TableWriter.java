@@ -1,5 +1,6 @@
 package io.nyala.storage.write;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Column;
@@ -77,15 +78,33 @@ public final class TableWriter implements AutoCloseable {
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     // Guarded by this.
+    @GuardedBy("this")
     private final Map<List<Object>, Partition> partitions = new HashMap<>();
+
     private final List<NewFile> storedFiles = new ArrayList<>();
+
+    @GuardedBy("this")
     private CompletableFuture<?> writable = WRITABLE;
+
+    @GuardedBy("this")
     private long memoryLimitBytes = MIN_MEMORY_BYTES;
+
+    @GuardedBy("this")
     private long bufferedBytes;
+
+    @GuardedBy("this")
     private long encodingBytes;
+
+    @GuardedBy("this")
     private @Nullable Partition currentPartition;
+
+    @GuardedBy("this")
     private int idleFileCount;
+
+    @GuardedBy("this")
     private int taskCount;
+
+    @GuardedBy("this")
     private boolean isFinishing;
 
     /** @param sortOrder if not null, the rows arrive by partition and then in this order, which each file keeps */
@@ -163,6 +182,7 @@ public final class TableWriter implements AutoCloseable {
         }
     }
 
+    @GuardedBy("this")
     private Partition getPartition(List<Object> values) {
         Partition partition = partitions.computeIfAbsent(values, Partition::new);
         if (partitions.size() > MAX_PARTITION_COUNT) {
@@ -174,6 +194,7 @@ public final class TableWriter implements AutoCloseable {
         return partition;
     }
 
+    @GuardedBy("this")
     private void appendRows(Partition partition, Vector[] columns, IntArrayList rows) {
         if (sortOrder != null && partition != currentPartition) {
             Partition previous = currentPartition;
@@ -205,6 +226,7 @@ public final class TableWriter implements AutoCloseable {
         return buffer.getRowCount() == BatchFileWriter.ROW_GROUP_ROW_COUNT || retainedBytes > MAX_ROW_GROUP_BYTES;
     }
 
+    @GuardedBy("this")
     private void flushLargestBuffers() {
         List<Partition> largestFirst = new ArrayList<>(partitions.values());
         largestFirst.sort(Comparator.comparingLong(partition -> -partition.bufferedBytes));
@@ -216,6 +238,7 @@ public final class TableWriter implements AutoCloseable {
         }
     }
 
+    @GuardedBy("this")
     private void flushBuffer(Partition partition, RowBuffer buffer) {
         long byteCount = partition.bufferedBytes;
         partition.buffer = null;
@@ -225,6 +248,7 @@ public final class TableWriter implements AutoCloseable {
     }
 
     /** @param buffer null to finish one idle file of partition */
+    @GuardedBy("this")
     private void submitTask(Partition partition, @Nullable RowBuffer buffer, long byteCount) {
         encodingBytes += byteCount;
         taskCount++;
@@ -345,6 +369,7 @@ public final class TableWriter implements AutoCloseable {
         }
     }
 
+    @GuardedBy("this")
     private void finishIdleFiles(Partition partition) {
         for (int index = 0; index < partition.idleFiles.size(); index++) {
             submitTask(partition, null, 0);

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.admission;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -61,6 +62,7 @@ public final class AdmissionController {
     /** In arrival order. */
     private final Set<Slot> waiters = new LinkedHashSet<>();
     /** The granted slots in the short lane, oldest first. */
+    @GuardedBy("this")
     private final SequencedSet<Slot> laneSlots = new LinkedHashSet<>();
 
     private final Map<Integer, Integer> runningCountsByRoleId = new HashMap<>();
@@ -115,6 +117,7 @@ public final class AdmissionController {
     }
 
     /** Also refuses the waiters that the full lane has held for MAX_QUEUE_TIME. Waiting for a role's limit has no timeout. */
+    @GuardedBy("this")
     private @Nullable Slot findNextWaiter(long nowNanos) {
         if (waiters.isEmpty()) {
             return null;

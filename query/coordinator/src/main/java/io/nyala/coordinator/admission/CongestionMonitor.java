@@ -1,5 +1,6 @@
 package io.nyala.coordinator.admission;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
@@ -35,8 +36,14 @@ public final class CongestionMonitor {
 
     private final MonotonicClock clock;
     private final Map<String, Long> changeNanosByWorkerName = new HashMap<>();
+
+    @GuardedBy("this")
     private Set<String> availableWorkerNames = Set.of();
+
+    @GuardedBy("this")
     private int congestedViewCount;
+
+    @GuardedBy("this")
     private long lastCongestedNanos;
 
     public CongestionMonitor(MonotonicClock clock) {
@@ -82,6 +89,7 @@ public final class CongestionMonitor {
         }
     }
 
+    @GuardedBy("this")
     private void recordAvailability(List<WorkerInfo> workers) {
         long nowNanos = clock.getNanos();
         Set<String> oldNames = availableWorkerNames;

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.admission;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
@@ -30,9 +31,12 @@ public final class PermitClient implements AutoCloseable {
     private final ResourceRequest resources;
     private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
     /** The connections on which a permit may be held or queued. */
+    @GuardedBy("this")
     private final Map<Target, Connection> connections = new HashMap<>();
 
     private final Set<Target> silentTargets = ConcurrentHashMap.newKeySet();
+
+    @GuardedBy("this")
     private boolean isClosed;
 
     public PermitClient(RpcTransport transport, ResourceRequest resources) {

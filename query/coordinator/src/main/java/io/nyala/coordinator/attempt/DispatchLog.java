@@ -1,5 +1,6 @@
 package io.nyala.coordinator.attempt;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class DispatchLog {
     private static final Logger LOGGER = LoggerFactory.getLogger("io.nyala.dispatch");
 
+    @GuardedBy("this")
     private final Map<String, Long> deadIncarnations = new HashMap<>();
 
     /** @param decisionNanos a time just before the sender's last look at the membership view */

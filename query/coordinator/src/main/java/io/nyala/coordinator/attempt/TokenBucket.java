@@ -1,9 +1,13 @@
 package io.nyala.coordinator.attempt;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+
 /** Limits repeated work to a share of the original work, so that it cannot amplify an overload. Thread-safe. */
 final class TokenBucket {
     private final double share;
     private final double capacity;
+
+    @GuardedBy("this")
     private double tokenCount;
 
     /** Starts full. */

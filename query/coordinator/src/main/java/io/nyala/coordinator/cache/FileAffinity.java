@@ -1,5 +1,6 @@
 package io.nyala.coordinator.cache;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.cache.QueryCache;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -14,7 +15,10 @@ public final class FileAffinity implements QueryCache.Entry {
     private static final int MAX_FILES_PER_SCANNED_FILE = 16;
     private static final int MIN_FILE_LIMIT = 1024;
 
+    @GuardedBy("this")
     private Long2ObjectMap<String> workerNamesByFileId = new Long2ObjectOpenHashMap<>(1);
+
+    @GuardedBy("this")
     private int fileLimit = MIN_FILE_LIMIT;
 
     public synchronized @Nullable String findWorkerName(long fileId) {

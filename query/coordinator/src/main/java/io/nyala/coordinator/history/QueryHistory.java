@@ -1,5 +1,6 @@
 package io.nyala.coordinator.history;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -38,9 +39,14 @@ public final class QueryHistory {
 
     private final RpcTransport transport;
     private final MembershipService membership;
+
+    @GuardedBy("this")
     private final Map<String, TrackedQuery> runningQueries = new LinkedHashMap<>();
+
+    @GuardedBy("this")
     private final SequencedMap<String, QueryInfo> recentQueries = new LinkedHashMap<>();
     /** By query id, oldest first. The references are soft because a plan can hold the rows of a large VALUES list. */
+    @GuardedBy("this")
     private final SequencedMap<String, SoftReference<QueryDetail>> recentPlans = new LinkedHashMap<>();
 
     private final AtomicLong lastSequence = new AtomicLong(System.currentTimeMillis() * 1000);
@@ -187,6 +193,7 @@ public final class QueryHistory {
         return QueryList.newBuilder().addQueries(query.getInfo()).build();
     }
 
+    @GuardedBy("this")
     private Stream<QueryInfo> streamRunningQueries() {
         return runningQueries.values().stream().map(TrackedQuery::getInfo).filter(QueryHistory::isListed);
     }

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.schedule;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -11,8 +12,14 @@ public final class FilePopularity {
     private static final int MIN_SCAN_COUNT = 3;
 
     private final MonotonicClock clock;
+
+    @GuardedBy("this")
     private Long2IntMap currentCounts = new Long2IntOpenHashMap();
+
+    @GuardedBy("this")
     private Long2IntMap previousCounts = new Long2IntOpenHashMap();
+
+    @GuardedBy("this")
     private long periodStartNanos;
 
     public FilePopularity(MonotonicClock clock) {

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.schedule;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
@@ -16,7 +17,10 @@ public final class ReturningWorkers {
     private static final double INITIAL_PENALTY = 100;
 
     private final MonotonicClock clock;
+
+    @GuardedBy("this")
     private final Map<String, Long> incarnations = new HashMap<>();
+
     private final Map<String, Long> returnNanos = new ConcurrentHashMap<>();
 
     public ReturningWorkers(MonotonicClock clock) {

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.security;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.time.Duration;
@@ -22,6 +23,7 @@ final class LoginThrottle {
     private record Failures(int count, long lastReplyNanos) {}
 
     /** By host and user name, least recently failed first. */
+    @GuardedBy("this")
     private final SequencedMap<String, Failures> failuresByKey = new LinkedHashMap<>();
 
     /**

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -11,10 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets other threads and the statement timeout end what a session's thread is waiting for. */
 public final class Cancellation {
+    @GuardedBy("this")
     private @Nullable NyalaException reason;
+
+    @GuardedBy("this")
     private boolean isRequestActive;
+
+    @GuardedBy("this")
     private boolean isPermanent;
+
+    @GuardedBy("this")
     private @Nullable Consumer<NyalaException> handler;
+
+    @GuardedBy("this")
     private @Nullable CompletableFuture<?> timer;
 
     /** Throws if the statement has been cancelled. */
@@ -90,6 +100,7 @@ public final class Cancellation {
         }
     }
 
+    @GuardedBy("this")
     private void setReason(NyalaException newReason) {
         if (reason != null) {
             return;

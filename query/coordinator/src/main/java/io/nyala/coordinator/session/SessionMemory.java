@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.admission.WorkerMemory;
@@ -28,7 +29,11 @@ final class SessionMemory {
     private final WorkerMemory quotas;
     private long statementBytes;
     private long retainedBytes;
+
+    @GuardedBy("this")
     private long evaluationBytes;
+
+    @GuardedBy("this")
     private boolean isClosed;
 
     SessionMemory(WorkerMemory quotas) {

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.setting;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.TextFormat;
@@ -46,7 +47,10 @@ public final class SessionSettings {
     public record State(Map<String, String> sessionValues, Map<String, String> localValues) {}
 
     private final Map<Setting, String> resetValues = new EnumMap<>(Setting.class);
+
+    @GuardedBy("this")
     private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
+
     private final Map<String, String> customResetValues;
     private volatile State state = new State(Map.of(), Map.of());
     private volatile Map.Entry<String, ZoneId> parsedZone = Map.entry("UTC", ZoneOffset.UTC);

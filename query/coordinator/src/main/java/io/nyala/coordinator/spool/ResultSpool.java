@@ -1,5 +1,6 @@
 package io.nyala.coordinator.spool;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -34,13 +35,29 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     private final SpoolDirectory directory;
     private final Executor writeExecutor;
     private final SpoolFile file;
+
+    @GuardedBy("this")
     private final List<Batch> memoryBatches = new ArrayList<>();
+
+    @GuardedBy("this")
     private final List<Extent> extents = new ArrayList<>();
+
+    @GuardedBy("this")
     private long memoryBytes;
+
+    @GuardedBy("this")
     private long fileBytes;
+
+    @GuardedBy("this")
     private long rowCount;
+
+    @GuardedBy("this")
     private int writtenExtentCount;
+
+    @GuardedBy("this")
     private CompletableFuture<Void> writableFuture = WRITABLE;
+
+    @GuardedBy("this")
     private boolean isClosed;
 
     ResultSpool(SpoolDirectory directory, Executor writeExecutor) {
@@ -194,6 +211,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         blocked.complete(null);
     }
 
+    @GuardedBy("this")
     private long getUnwrittenBytes() {
         return writtenExtentCount == extents.size()
                 ? 0

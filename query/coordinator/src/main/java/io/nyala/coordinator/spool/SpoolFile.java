@@ -1,5 +1,6 @@
 package io.nyala.coordinator.spool;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
@@ -17,7 +18,10 @@ public final class SpoolFile implements AutoCloseable {
     private final Object fileLock = new Object();
 
     private @Nullable RandomAccessFile file;
+
+    @GuardedBy("this")
     private long reservedLength;
+
     private volatile boolean isClosed;
 
     SpoolFile(SpoolDirectory directory) {

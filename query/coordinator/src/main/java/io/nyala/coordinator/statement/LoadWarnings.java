@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.session.Session;
@@ -8,6 +9,7 @@ import java.util.Set;
 
 /** Collects the distinct warnings of a load from any thread, for the session's thread to send. */
 final class LoadWarnings {
+    @GuardedBy("this")
     private final Set<String> messages = new LinkedHashSet<>();
 
     synchronized void addWarning(String message) {

@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.buffer.Columns;
 import io.nyala.execution.buffer.PartitionedRows;
@@ -43,6 +44,7 @@ public final class Aggregation implements SinkFactory {
     private final Queue<GroupAggregator> smallTables = new ConcurrentLinkedQueue<>();
     private final RowStore smallInput;
 
+    @GuardedBy("this")
     private List<AggregatePartition> partitions = List.of();
 
     public Aggregation(AggregateLayout layout, NodeContext context) {

@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.pipeline.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,7 +13,11 @@ import java.util.List;
 public final class PartialTables implements AutoCloseable {
     private final AggregateLayout layout;
     private final NodeContext context;
+
+    @GuardedBy("this")
     private final Deque<PreAggregator> idleTables = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private int userCount;
 
     public PartialTables(AggregateLayout layout, NodeContext context) {

@@ -1,5 +1,6 @@
 package io.nyala.execution.buffer;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryReservation;
@@ -33,9 +34,17 @@ public final class RowStore implements AutoCloseable {
     private final List<DataType> types;
     private final NodeContext context;
     private final MemoryReservation reservation;
+
+    @GuardedBy("this")
     private List<Batch> batches = new ArrayList<>();
+
+    @GuardedBy("this")
     private Set<FlatVector> dictionaries = createIdentitySet();
+
+    @GuardedBy("this")
     private int rowCount;
+
+    @GuardedBy("this")
     private long flatBytes;
 
     public RowStore(List<DataType> types, NodeContext context) {

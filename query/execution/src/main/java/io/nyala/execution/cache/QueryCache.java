@@ -1,5 +1,6 @@
 package io.nyala.execution.cache;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryReservation;
@@ -19,9 +20,13 @@ public final class QueryCache {
     /** The key, the map's node and the headers of the value. */
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
+    @GuardedBy("this")
     private final LinkedHashMap<ByteString, ChargedEntry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
     private final MemoryReservation reservation;
     private final long limitBytes;
+
+    @GuardedBy("this")
     private long usedBytes;
 
     public interface Entry {

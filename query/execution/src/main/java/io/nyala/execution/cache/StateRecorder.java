@@ -1,5 +1,6 @@
 package io.nyala.execution.cache;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.execution.pipeline.MappingOperator;
 import io.nyala.execution.pipeline.Operator;
@@ -13,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class StateRecorder {
     private final long maxBytes;
     private final Consumer<@Nullable CachedRows> consumer;
+
+    @GuardedBy("this")
     private final List<ByteString> batches = new ArrayList<>();
+
+    @GuardedBy("this")
     private long byteCount;
 
     /** @param consumer receives null if the states exceed maxBytes */

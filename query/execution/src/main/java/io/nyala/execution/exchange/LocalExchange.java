@@ -1,5 +1,6 @@
 package io.nyala.execution.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.buffer.Batches;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Sink;
@@ -15,14 +16,22 @@ public final class LocalExchange implements ExchangeSource {
     private static final int MAX_BATCH_COUNT = 64;
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
+    @GuardedBy("this")
     private final Queue<Batch> batches = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private long queuedBytes;
+
+    @GuardedBy("this")
     private boolean isInputFinished;
+
     private volatile boolean isClosed;
 
     /** Completed, and replaced, when a waiting reader or writer should look again. */
+    @GuardedBy("this")
     private CompletableFuture<Void> readerWakeup = new CompletableFuture<>();
 
+    @GuardedBy("this")
     private CompletableFuture<Void> writerWakeup = new CompletableFuture<>();
 
     public SinkFactory createSinkFactory() {

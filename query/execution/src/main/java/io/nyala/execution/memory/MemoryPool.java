@@ -1,5 +1,6 @@
 package io.nyala.execution.memory;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.util.ArrayDeque;
@@ -32,7 +33,10 @@ public final class MemoryPool {
 
     private final MemoryAccount account;
     private final Set<QueryMemory> queries = new HashSet<>();
+
+    @GuardedBy("this")
     private final Set<QueryMemory> throttledQueries = new HashSet<>();
+
     private final Deque<Waiter> waiters = new ArrayDeque<>();
     private volatile boolean isUnderPressure;
     private volatile boolean hasRevocations;
@@ -279,6 +283,7 @@ public final class MemoryPool {
                 && (account.awaitsRevocation() || query.account.awaitsRevocation());
     }
 
+    @GuardedBy("this")
     private void wakeThrottledQueries(List<Runnable> actions) {
         for (QueryMemory query : List.copyOf(throttledQueries)) {
             if (!isThrottled(query)) {

@@ -1,5 +1,6 @@
 package io.nyala.execution.memory;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,11 @@ public final class MemoryQuota {
     private final String name;
     private final long limitBytes;
     private final MemoryReservation reservation;
+
+    @GuardedBy("this")
     private final Queue<Waiter> waiters = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private long usedBytes;
 
     public MemoryQuota(MemoryPool pool, String name, long limitBytes) {
@@ -83,6 +88,7 @@ public final class MemoryQuota {
         }
     }
 
+    @GuardedBy("this")
     private @Nullable Waiter pollGrantableWaiter() {
         while (!waiters.isEmpty() && waiters.element().future().isDone()) {
             waiters.remove();

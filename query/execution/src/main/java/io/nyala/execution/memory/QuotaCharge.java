@@ -1,9 +1,14 @@
 package io.nyala.execution.memory;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+
 /** The bytes that one holder has in a MemoryQuota, regardless of its limit. Thread-safe. */
 public final class QuotaCharge implements AutoCloseable {
     private final MemoryQuota quota;
+
+    @GuardedBy("this")
     private long chargedBytes;
+
     private volatile boolean isClosed;
 
     public QuotaCharge(MemoryQuota quota) {

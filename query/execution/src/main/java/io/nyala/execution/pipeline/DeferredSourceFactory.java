@@ -1,11 +1,14 @@
 package io.nyala.execution.pipeline;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates its delegate when the pipeline starts, for a source that needs the results of earlier pipelines. */
 public final class DeferredSourceFactory implements SourceFactory {
     private final Supplier<SourceFactory> factory;
+
+    @GuardedBy("this")
     private @Nullable SourceFactory delegate;
 
     public DeferredSourceFactory(Supplier<SourceFactory> factory) {

@@ -1,11 +1,16 @@
 package io.nyala.execution.pipeline;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.OptionalLong;
 
 /** Chooses the instance count of each pipeline of a fragment, and counts the instances that read a row. Thread-safe. */
 public final class InstanceCounts {
     private final int requestedCount;
+
+    @GuardedBy("this")
     private int greatestCount;
+
+    @GuardedBy("this")
     private long lastStartNanos;
 
     /** @param requestedCount 0 to follow the thread count and the input size */

@@ -1,5 +1,6 @@
 package io.nyala.execution.pipeline;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.task.TaskGroup;
 import java.util.ArrayList;
@@ -32,8 +33,14 @@ public final class Pipeline {
     private final AtomicBoolean isSourceClosed = new AtomicBoolean();
     private final InstanceCounts instanceCounts;
     private @Nullable Runnable fullOutputListener;
+
+    @GuardedBy("this")
     private int startedInstanceCount;
+
+    @GuardedBy("this")
     private int runningInstanceCount;
+
+    @GuardedBy("this")
     private int activeInstanceCount;
 
     record Stage(Supplier<Operator> factory, NodeStatistics statistics) {}

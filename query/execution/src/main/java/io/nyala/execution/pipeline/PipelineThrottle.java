@@ -1,5 +1,6 @@
 package io.nyala.execution.pipeline;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,11 @@ public final class PipelineThrottle {
     private record Waiter(int instanceCount, CompletableFuture<Void> startFuture) {}
 
     private final int threadCount;
+
+    @GuardedBy("this")
     private final Queue<Waiter> waiters = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private int runningInstanceCount;
 
     public PipelineThrottle(int threadCount) {

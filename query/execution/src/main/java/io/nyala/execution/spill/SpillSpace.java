@@ -1,5 +1,6 @@
 package io.nyala.execution.spill;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -38,14 +39,21 @@ public final class SpillSpace implements AutoCloseable {
 
     private final SpillManager manager;
     private final Consumer<Throwable> errorHandler;
+
+    @GuardedBy("this")
     private final Set<SpillFile> files = new HashSet<>();
+
     private final AtomicInteger pendingWriteCount = new AtomicInteger();
 
     /** Held while a file is created. Query threads take only the monitor, so they never wait for that. */
     private final ReentrantLock appendLock = new ReentrantLock();
 
+    @GuardedBy("this")
     private @Nullable SpillFile newestFile;
+
+    @GuardedBy("this")
     private long fileBytes;
+
     private volatile boolean isClosed;
 
     SpillSpace(SpillManager manager, Consumer<Throwable> errorHandler) {
@@ -191,6 +199,7 @@ public final class SpillSpace implements AutoCloseable {
         return appendBlock(file, byteCount, checksum);
     }
 
+    @GuardedBy("this")
     private SpillBlock appendBlock(SpillFile file, int byteCount, int checksum) {
         manager.reserveDisk(byteCount);
         SpillBlock block = new SpillBlock(file, file.sizeBytes, byteCount, checksum);
@@ -201,6 +210,7 @@ public final class SpillSpace implements AutoCloseable {
     }
 
     /** Closing the last descriptor frees the file's extents, which can take long, so another thread does that. */
+    @GuardedBy("this")
     private void deleteFile(SpillFile file) {
         if (!files.remove(file)) {
             return;

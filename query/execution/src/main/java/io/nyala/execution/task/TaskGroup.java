@@ -1,5 +1,6 @@
 package io.nyala.execution.task;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.util.ArrayList;
@@ -24,10 +25,15 @@ public final class TaskGroup {
     private final Consumer<Throwable> errorHandler;
     private final BooleanSupplier abandonmentCheck;
     private final CompletableFuture<Void> terminationFuture = new CompletableFuture<>();
+
+    @GuardedBy("this")
     private final Set<Task> blockedTasks = new HashSet<>();
+
+    @GuardedBy("this")
     private final List<AutoCloseable> resources = new ArrayList<>();
 
     /** One per task and child group, and one until stopTasks. */
+    @GuardedBy("this")
     private int referenceCount = 1;
 
     private volatile boolean isStopped;

@@ -1,5 +1,6 @@
 package io.nyala.execution.write;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Sink;
@@ -32,6 +33,8 @@ public final class TableWriteSink implements WriteSinkFactory {
     private final int[] inputIndexes;
     private final MemoryReservation reservation;
     private final CompletableFuture<Batch> output = new CompletableFuture<>();
+
+    @GuardedBy("this")
     private long grantedBytes;
 
     public TableWriteSink(FileStore store, TableWrite write, WriteContext writeContext, OperatorContext context) {

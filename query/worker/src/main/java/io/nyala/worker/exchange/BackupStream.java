@@ -1,5 +1,6 @@
 package io.nyala.worker.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -15,6 +16,8 @@ import java.util.function.Supplier;
 final class BackupStream extends OutboundStream {
     private final Frame.Builder frame;
     private final Consumer<Frame> sender;
+
+    @GuardedBy("this")
     private long bufferedBytes;
 
     BackupStream(Frame.Builder frame, Consumer<Frame> sender) {

@@ -1,5 +1,6 @@
 package io.nyala.worker.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.nyala.common.NyalaException;
@@ -46,7 +47,10 @@ public final class ExchangeService {
 
     private final RpcTransport transport;
     private final ExchangeMemory memory;
+
+    @GuardedBy("this")
     private final Map<Long, AttemptInboxes> attempts = new HashMap<>();
+
     private final Map<StreamKey, RemoteStream> remoteStreams = new ConcurrentHashMap<>();
 
     public ExchangeService(RpcTransport transport) {
@@ -196,6 +200,7 @@ public final class ExchangeService {
         return attempt.inboxes.computeIfAbsent(fragmentId, _ -> new Inbox(memory::addBytes));
     }
 
+    @GuardedBy("this")
     private AttemptInboxes getAttempt(long attemptId) {
         return attempts.computeIfAbsent(attemptId, _ -> new AttemptInboxes());
     }

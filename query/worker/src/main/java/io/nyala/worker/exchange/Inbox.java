@@ -1,5 +1,6 @@
 package io.nyala.worker.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -49,20 +50,41 @@ final class Inbox implements ExchangeSource {
     }
 
     private final Queue<Entry> entries = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private final Map<Integer, Sender> openSenders = new HashMap<>();
+
+    @GuardedBy("this")
     private final Map<Integer, Stream> streamsBySenderIndex = new HashMap<>();
     /** The streams that splitBySender has created for senders from which nothing has arrived. */
+    @GuardedBy("this")
     private final Queue<Stream> unassignedStreams = new ArrayDeque<>(0);
 
     private final LongConsumer chargeListener;
     private final OutputArbiter arbiter = new OutputArbiter();
+
+    @GuardedBy("this")
     private int senderCount = -1;
+
+    @GuardedBy("this")
     private FileTally expectedFiles = FileTally.EMPTY;
+
+    @GuardedBy("this")
     private FileTally acceptedFiles = FileTally.EMPTY;
+
+    @GuardedBy("this")
     private int endedSenderCount;
+
+    @GuardedBy("this")
     private boolean isSplit;
+
+    @GuardedBy("this")
     private boolean isClosed;
+
+    @GuardedBy("this")
     private @Nullable NyalaException failure;
+
+    @GuardedBy("this")
     private @Nullable CompletableFuture<Void> readyFuture;
 
     /** @param chargeListener receives each change of the buffered bytes, outside the lock */
@@ -239,6 +261,7 @@ final class Inbox implements ExchangeSource {
         return getSignalFuture(isReady());
     }
 
+    @GuardedBy("this")
     private CompletableFuture<Void> getSignalFuture(boolean isReady) {
         if (isReady) {
             return CompletableFuture.completedFuture(null);
@@ -280,6 +303,7 @@ final class Inbox implements ExchangeSource {
         close();
     }
 
+    @GuardedBy("this")
     private void checkFiles() {
         if (endedSenderCount == senderCount && !acceptedFiles.equals(expectedFiles) && !isClosed && failure == null) {
             failure = new NyalaException(
@@ -288,11 +312,13 @@ final class Inbox implements ExchangeSource {
         }
     }
 
+    @GuardedBy("this")
     private Stream getOrCreateStream(int senderIndex) {
         return streamsBySenderIndex.computeIfAbsent(
                 senderIndex, _ -> Objects.requireNonNullElseGet(unassignedStreams.poll(), Stream::new));
     }
 
+    @GuardedBy("this")
     private List<Queue<Entry>> listQueues() {
         return isSplit
                 ? streamsBySenderIndex.values().stream()
@@ -302,6 +328,7 @@ final class Inbox implements ExchangeSource {
     }
 
     /** The sources of a split inbox share readyFuture, so every signal wakes their reader. */
+    @GuardedBy("this")
     private boolean isReady() {
         return isSplit || !entries.isEmpty() || failure != null || isFinished();
     }

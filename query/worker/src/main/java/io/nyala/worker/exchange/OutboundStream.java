@@ -1,5 +1,6 @@
 package io.nyala.worker.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.vector.Batch;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,10 @@ abstract sealed class OutboundStream implements Inbox.Sender permits BackupStrea
     final CompletableFuture<Void> doneFuture = new CompletableFuture<>();
 
     long totalBatchCount;
+
+    @GuardedBy("this")
     private long unconsumedBytes;
+
     private volatile CompletableFuture<Void> writableFuture = WRITABLE;
 
     OutboundStream(long windowBytes) {

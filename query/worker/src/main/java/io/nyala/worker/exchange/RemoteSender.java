@@ -1,5 +1,6 @@
 package io.nyala.worker.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.rpc.Connection;
 import io.nyala.worker.proto.Credit;
 import io.nyala.worker.proto.Frame;
@@ -10,7 +11,11 @@ final class RemoteSender implements Inbox.Sender {
     private final @Nullable Connection connection;
     private final Credit route;
     private final long thresholdBytes;
+
+    @GuardedBy("this")
     private long consumedBytes;
+
+    @GuardedBy("this")
     private boolean isDone;
 
     /** @param connection null for a stream that arrived whole in a report, and so needs no credit */
@@ -39,6 +44,7 @@ final class RemoteSender implements Inbox.Sender {
         isDone = true;
     }
 
+    @GuardedBy("this")
     private void sendCredit(Credit.Builder credit) {
         if (connection != null && !isDone) {
             connection.send(MessageTypes.CREDIT, credit.build());

@@ -1,5 +1,6 @@
 package io.nyala.worker.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -25,7 +26,11 @@ final class RemoteStream extends OutboundStream {
     private final StreamListener listener;
     private final Frame.Builder frame;
     private final long firstFrameBytes;
+
+    @GuardedBy("this")
     private long bufferedBytes;
+
+    @GuardedBy("this")
     private @Nullable Connection connection;
 
     RemoteStream(
@@ -82,6 +87,7 @@ final class RemoteStream extends OutboundStream {
         stopStream();
     }
 
+    @GuardedBy("this")
     private void sendFrame() {
         if (connection == null) {
             connection = openConnection();

@@ -1,5 +1,6 @@
 package io.nyala.cli.load;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.PrintWriter;
 import java.util.HashSet;
 import java.util.Set;
@@ -7,6 +8,8 @@ import java.util.Set;
 /** Prints each distinct warning of a load once. */
 final class Warnings {
     private final PrintWriter output;
+
+    @GuardedBy("this")
     private final Set<String> printedTexts = new HashSet<>();
 
     Warnings(PrintWriter output) {

@@ -1,5 +1,6 @@
 package io.nyala.cli.sql;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
@@ -14,7 +15,11 @@ final class ProgressLine {
 
     private final PrintWriter output;
     private final long startNanos = System.nanoTime();
+
+    @GuardedBy("this")
     private boolean isVisible;
+
+    @GuardedBy("this")
     private boolean isStopped;
 
     private ProgressLine(PrintWriter output) {

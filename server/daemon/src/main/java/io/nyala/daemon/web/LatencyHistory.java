@@ -1,5 +1,6 @@
 package io.nyala.daemon.web;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.daemon.proto.LatencySlot;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ public final class LatencyHistory {
     private static final double BUCKETS_PER_DOUBLING = 4;
 
     private final InstantSource clock;
+
+    @GuardedBy("this")
     private final NavigableMap<Long, LatencySlot.Builder> slots = new TreeMap<>();
 
     public LatencyHistory(InstantSource clock) {

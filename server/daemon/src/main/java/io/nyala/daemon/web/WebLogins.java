@@ -1,5 +1,6 @@
 package io.nyala.daemon.web;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -36,6 +37,7 @@ final class WebLogins {
     /** Bounds the processor time that clients without a login can take. */
     private final Semaphore hashPermits = new Semaphore(2);
     /** Oldest first. */
+    @GuardedBy("this")
     private final SequencedMap<WebUser, Login> logins = new LinkedHashMap<>();
 
     WebLogins(Authenticator authenticator, Supplier<NodeIdentity> localIdentity) {
