@@ -5,6 +5,6 @@ public enum WorkerLifecycle {
     ACTIVE,
     /** Receives no new files, and hands over its files and its witness role. */
     DRAINING,
-    /** Retired for good: its disk must never serve again. */
+    /** Retired permanently: its disk must never serve again. */
     REMOVED
 }

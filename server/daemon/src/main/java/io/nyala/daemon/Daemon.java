@@ -70,7 +70,7 @@ public final class Daemon implements AutoCloseable {
                 context.network.httpPort());
     }
 
-    /** Blocks until the operator has removed this worker for good, which for other roles is never. */
+    /** Blocks until the operator has removed this worker permanently, which for other roles is never. */
     public void awaitRemoval() {
         context.removal.join();
         LOG.warn(

@@ -226,7 +226,7 @@ public final class ClusterLauncher {
         }
     }
 
-    /** A worker that was removed for good exits as soon as it learns that, and the cluster starts without it. */
+    /** A worker that was removed permanently exits as soon as it learns that, and the cluster starts without it. */
     private static boolean isRemoved(@Nullable Process process) {
         return process != null && !process.isAlive() && process.exitValue() == DaemonMain.REMOVED_EXIT_STATUS;
     }
