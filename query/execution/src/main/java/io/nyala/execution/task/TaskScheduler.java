@@ -1,5 +1,6 @@
 package io.nyala.execution.task;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -20,13 +21,21 @@ public final class TaskScheduler implements AutoCloseable {
 
     private final int threadCount;
     private final ReentrantLock lock = new ReentrantLock();
+
+    @GuardedBy("lock")
     private final RunQueue<QueryQueue> runnableQueries = new RunQueue<>();
 
     /** A stack, so that the thread with the warmest cache is woken first. */
+    @GuardedBy("lock")
     private final Deque<PoolThread> idleThreads = new ArrayDeque<>();
 
+    @GuardedBy("lock")
     private int startedThreadCount;
+
+    @GuardedBy("lock")
     private int runnableTaskCount;
+
+    @GuardedBy("lock")
     private boolean isClosed;
 
     /** The runnable tasks and the time accounts of one query. The scheduler's lock guards the fields. */
@@ -192,6 +201,7 @@ public final class TaskScheduler implements AutoCloseable {
         }
     }
 
+    @GuardedBy("lock")
     private void addTask(QueryQueue queue, Task task) {
         if (queue.isEmpty()) {
             enqueueQuery(queue, System.nanoTime());
@@ -200,6 +210,7 @@ public final class TaskScheduler implements AutoCloseable {
         runnableTaskCount++;
     }
 
+    @GuardedBy("lock")
     private Task removeTask(QueryQueue queue) {
         long nowNanos = System.nanoTime();
         Task task = queue.tasks.remove();
@@ -213,12 +224,14 @@ public final class TaskScheduler implements AutoCloseable {
         return task;
     }
 
+    @GuardedBy("lock")
     private void enqueueQuery(QueryQueue queue, long nowNanos) {
         queue.enqueueNanos = nowNanos;
         runnableQueries.addQuery(queue, queue.roleId, queue.isBackground, queue.getCpuNanos(), nowNanos);
     }
 
     /** Returns an idle thread for the caller to unpark. Threads are started on first need. */
+    @GuardedBy("lock")
     private @Nullable PoolThread claimIdleThread() {
         PoolThread thread = idleThreads.poll();
         if (thread != null) {

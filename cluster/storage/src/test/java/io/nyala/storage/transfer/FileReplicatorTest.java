@@ -1,0 +1,80 @@
+package io.nyala.storage.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.SqlState;
+import io.nyala.metadata.NewFile;
+import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.FileIdentity;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Worker a replicates an uncommitted file that only it holds. */
+class FileReplicatorTest {
+    private final TestWorkers workers;
+    private final long writeId;
+    private final NewFile file;
+
+    FileReplicatorTest(@TempDir Path root) {
+        workers = new TestWorkers(root, "a", "b", "c", "d");
+        writeId = workers.beginWrite();
+        file = workers.storeFile(writeId, "a");
+    }
+
+    @AfterEach
+    void stopWorkers() {
+        workers.close();
+    }
+
+    @Test
+    void returnsTheThreeWorkersThatHaveTheFile() {
+        assertThat(replicateFile()).hasSize(3).containsExactlyInAnyOrderElementsOf(workers.findHolders(file.fileId()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c", "d"})
+    void replacesAnUnreachableTargetThatIsListedAsAlive(String unreachableName) {
+        closeTransport(unreachableName);
+        assertThat(replicateFile())
+                .hasSize(3)
+                .doesNotContain(unreachableName)
+                .containsExactlyInAnyOrderElementsOf(workers.findHolders(file.fileId()));
+    }
+
+    @Test
+    void acceptsTwoReplicasIfNoThirdWorkerIsReachable() {
+        List.of("b", "c").forEach(this::closeTransport);
+        assertThat(replicateFile()).containsExactlyInAnyOrder("a", "d");
+    }
+
+    @Test
+    void failsWithOneReplica() {
+        List.of("b", "c", "d").forEach(this::closeTransport);
+        assertThatThrownBy(this::replicateFile)
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.CONNECTION_FAILURE)
+                .hasMessageContaining("1 of the required 2 workers");
+    }
+
+    @Test
+    void failsForAnAbortedWrite() {
+        workers.getWorker("a").peers().metadata().abortWrite(writeId);
+        assertThatThrownBy(this::replicateFile).hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
+    }
+
+    private void closeTransport(String workerName) {
+        workers.getWorker(workerName).transport().close();
+    }
+
+    private List<String> replicateFile() {
+        TestWorkers.Worker source = workers.getWorker("a");
+        return new FileReplicator(source.peers(), source.directory(), source.copier())
+                .completeReplicas(
+                        List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum())), List.of("a"));
+    }
+}

@@ -1,0 +1,107 @@
+package io.nyala.execution.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TaskSchedulerTest {
+    private final TaskScheduler scheduler = new TaskScheduler(2);
+    private final CompletableFuture<Throwable> reportedError = new CompletableFuture<>();
+
+    @AfterEach
+    void closeScheduler() {
+        scheduler.close();
+    }
+
+    @Test
+    void runsEachParallelJobOnce() {
+        Queue<Integer> jobIndexes = new ConcurrentLinkedQueue<>();
+        createGroup().runInParallel(1000, jobIndexes::add).join();
+        assertThat(jobIndexes.stream().sorted())
+                .isEqualTo(IntStream.range(0, 1000).boxed().toList());
+    }
+
+    @Test
+    void usesBothThreadsForOneQuery() {
+        TaskGroup group = createGroup();
+        CompletableFuture<Void> secondTaskRan = new CompletableFuture<>();
+        group.submitAction(TaskGroup.READY, secondTaskRan::join);
+        group.submitAction(TaskGroup.READY, () -> secondTaskRan.complete(null));
+        assertThat(secondTaskRan).succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void tasksThatNeverFinishDoNotStarveAnotherQuery() {
+        TaskGroup busyGroup = createGroup();
+        List<WaitingTask> tasks = IntStream.range(0, 8)
+                .mapToObj(_ -> new WaitingTask(busyGroup, TaskGroup.READY))
+                .toList();
+        tasks.forEach(busyGroup::submitTask);
+        tasks.forEach(task -> task.started.join());
+        CompletableFuture<Void> otherQueryRan = new CompletableFuture<>();
+        createGroup().submitAction(TaskGroup.READY, () -> otherQueryRan.complete(null));
+        otherQueryRan.join();
+        busyGroup.stopTasks();
+        busyGroup.getTerminationFuture().join();
+        assertThat(tasks).allSatisfy(task -> assertThat(task.releaseCount).hasValue(1));
+    }
+
+    @Test
+    void stoppingAGroupReleasesATaskThatWaitsForAFuture() {
+        TaskGroup group = createGroup();
+        WaitingTask task = new WaitingTask(group, new CompletableFuture<>());
+        group.submitTask(task);
+        task.started.join();
+        assertThat(scheduler.getRunnableTaskCount()).isZero();
+        group.stopTasks();
+        group.getTerminationFuture().join();
+        assertThat(task.releaseCount).hasValue(1);
+        assertThat(reportedError).isNotDone();
+    }
+
+    @Test
+    void reportsTheFailureOfAnAwaitedFutureToTheGroup() {
+        TaskGroup group = createGroup();
+        CompletableFuture<Void> input = new CompletableFuture<>();
+        group.submitTask(new WaitingTask(group, input));
+        input.completeExceptionally(new IllegalStateException("input failed"));
+        assertThat(reportedError.join()).hasMessageContaining("input failed");
+    }
+
+    private TaskGroup createGroup() {
+        return new TaskGroup(scheduler.createQueue(0, false), reportedError::complete, () -> false);
+    }
+
+    /** Returns awaitedFuture from every time slice, and never finishes. */
+    private static final class WaitingTask extends Task {
+        final CompletableFuture<Void> started = new CompletableFuture<>();
+        final AtomicInteger releaseCount = new AtomicInteger();
+        private final CompletableFuture<?> awaitedFuture;
+
+        WaitingTask(TaskGroup group, CompletableFuture<?> awaitedFuture) {
+            super(group);
+            this.awaitedFuture = awaitedFuture;
+        }
+
+        @Override
+        protected CompletableFuture<?> runUntil(long deadlineNanos) {
+            started.complete(null);
+            return awaitedFuture;
+        }
+
+        @Override
+        protected void releaseResources() {
+            releaseCount.incrementAndGet();
+        }
+    }
+}
