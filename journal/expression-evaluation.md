@@ -93,3 +93,9 @@ Not tried: a pool for intermediate arrays, which are now allocated per batch.
 The first run of `FunctionDifferentialTest` had 119 differing queries, mostly in error codes and in `to_char` of floats.
 Wrong values included `2150-07-04 18:00:00` accepted as an interval, `1e23` printed in Java's shortest form, which is
 a midpoint that PostgreSQL avoids, empty regular expression matches inside a surrogate pair, and the scale of `power`.
+
+## The method of the kernel table
+
+The first table came from a shared machine at a load average of 80 to 150. Its 15 highest ratios were measured again, and the
+second result was published. Most moved by less than 2x, and two by 7x and 15x. That method removes noise against Nyala and keeps
+noise in its favour.

@@ -25,10 +25,10 @@ import java.util.function.Function;
 public final class FileReplicator {
     private static final int MAX_CONCURRENT_FILES = 16;
 
-    /** After so many failed targets the fault is probably this worker's, and each further try may take a timeout. */
+    /** The failed targets after which replication stops. The fault is then probably local, and each retry may time out. */
     private static final int MAX_FAILURE_COUNT = 4;
 
-    /** If so many targets are silent, though not dead, and none has answered, then this worker is cut off. */
+    /** The live targets that must time out, with no copy confirmed, until this worker counts as partitioned. */
     private static final int MAX_SILENT_COUNT = 2;
 
     private final Peers peers;

@@ -80,7 +80,7 @@ final class Attempt {
     private final BackupScans backups;
     private final long startNanos;
     private Registration reportRoute = () -> {};
-    /** Slows the clock of lateness. In a busy cluster a second attempt would meet other late nodes, and add to the load. */
+    /** The divisor of elapsed times in lateness checks: 1 in an idle cluster, and more under load, to delay hedging. */
     private final double tailFactor;
 
     private @Nullable Outcome outcome;

@@ -251,7 +251,7 @@ public record Setting<T>(
             ValueParsers::parseDuration,
             "5min",
             EnumSet.of(WORKER),
-            "How long a partition must stay unchanged before its small files are merged.");
+            "The interval between compaction rounds. A round merges the small files that the previous round saw too.");
     public static final Setting<Integer> WARM_UP_ROUNDS = define(
             "warm-up-rounds",
             "COUNT",
