@@ -80,12 +80,6 @@ public final class FileGenerator {
 
     /** Neighbouring workers are in different racks. A few strides keep the number of distinct replica sets small. */
     private IntStream chooseWorkers(String relativePath) {
-        if (relativePath.contains("/bucket=")) {
-            int bucket = Integer.parseInt(relativePath.replaceAll(".*/bucket=(\\d+)/.*", "$1"));
-            return IntStream.range(0, REPLICA_COUNT)
-                    .map(replica -> (bucket + replica) % workerCount)
-                    .distinct();
-        }
         SplittableRandom random = new SplittableRandom(relativePath.hashCode());
         int firstIndex = random.nextInt(workerCount);
         int stride = workerCount > REPLICA_COUNT * MAX_STRIDE ? 1 + random.nextInt(MAX_STRIDE) : 1;

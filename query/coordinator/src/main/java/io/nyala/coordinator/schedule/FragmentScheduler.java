@@ -16,7 +16,6 @@ import io.nyala.plan.ShuffleSizing;
 import io.nyala.plan.routing.BoundsRouting;
 import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -160,13 +159,7 @@ public final class FragmentScheduler {
     private static boolean isReplaceable(Fragment fragment, int receiverCount) {
         return fragment.placement() == Fragment.Placement.SOURCE
                 && !PlanTraversal.containsNode(
-                        fragment.root(),
-                        node -> node instanceof RemoteSource
-                                || (node instanceof PlanNode.Join join
-                                        && PlanTraversal.containsNode(
-                                                join.right(),
-                                                other -> other instanceof TableScan scan && !scan.isReplicated()))
-                                || node instanceof PlanNode.SharedScan)
+                        fragment.root(), node -> node instanceof RemoteSource || node instanceof PlanNode.SharedScan)
                 && (receiverCount == 1 || PlanProperties.isDeterministic(fragment.root()));
     }
 
@@ -174,11 +167,6 @@ public final class FragmentScheduler {
     private List<Participant> assignFiles(Fragment fragment) {
         Map<Participant, Double> nodes = new LinkedHashMap<>();
         workByFragmentId.put(fragment.id(), nodes);
-        boolean joinsBuckets = PlanTraversal.findNodes(fragment.root(), PlanNode.Join.class).stream()
-                .anyMatch(join -> join.getInputs().stream()
-                        .allMatch(side -> PlanTraversal.containsNode(
-                                side, node -> node instanceof TableScan scan && !scan.isReplicated())));
-        Map<Object, Participant> nodesByBucket = new HashMap<>();
         for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
             List<DataFile> files = scanFiles.apply(scan.scanId());
             if (scan.isReplicated()) {
@@ -193,12 +181,6 @@ public final class FragmentScheduler {
             boolean mayCopy = files.size() <= MAX_HOT_SCAN_FILE_COUNT
                     && isLargeCluster()
                     && input.exclusions().isEmpty();
-            if (joinsBuckets) {
-                files = files.stream()
-                        .sorted(Comparator.comparingLong(
-                                file -> (Long) file.partitionValues().get(1)))
-                        .toList();
-            }
             double routedRowNanos = estimateRoutedRowNanos(scan, files);
             FileAffinity affinity = input.affinitiesByScanId().get(scan.scanId());
             for (DataFile file : files) {
@@ -206,13 +188,9 @@ public final class FragmentScheduler {
                                         1, file.rowCount(), scan.columns().size())
                                 + routedRowNanos * (double) file.rowCount())
                         / input.processorCount();
-                Object bucket = joinsBuckets ? file.partitionValues().get(1) : null;
                 Participant node = affinity == null ? null : chooser.findStateHolder(file, affinity);
                 if (node == null) {
-
-                    node = joinsBuckets && nodesByBucket.containsKey(bucket)
-                            ? chooser.assignFile(nodesByBucket.get(bucket), scan.tableName(), file, workNanos)
-                            : chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy);
+                    node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy);
                 } else {
                     workNanos *= CACHED_WORK_SHARE;
                     chooser.addWork(node, workNanos);
@@ -224,7 +202,6 @@ public final class FragmentScheduler {
                         .computeIfAbsent(scan.scanId(), _ -> new ArrayList<>())
                         .add(file);
                 nodes.merge(node, workNanos, Double::sum);
-                nodesByBucket.put(bucket, node);
             }
         }
         return nodes.isEmpty() ? List.of(chooser.getParticipants().getFirst()) : List.copyOf(nodes.keySet());

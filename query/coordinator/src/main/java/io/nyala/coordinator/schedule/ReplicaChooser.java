@@ -123,15 +123,6 @@ final class ReplicaChooser {
         assignedWorkNanos += workNanos;
     }
 
-    /** Gives file to node, which fetches it if it has no replica. */
-    Participant assignFile(Participant node, String tableName, DataFile file, double workNanos) {
-        if (!getReplicaCandidates(file).contains(node)) {
-            node.sourceNamesByFileId.put(file.fileId(), rankReplicas(tableName, file));
-        }
-        node.workNanos += workNanos;
-        return node;
-    }
-
     /** Returns the workers that may supply a copy of file, best first. */
     List<String> rankReplicas(String tableName, DataFile file) {
         List<String> names = getReplicaCandidates(file).stream()

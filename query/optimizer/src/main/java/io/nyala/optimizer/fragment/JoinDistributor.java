@@ -65,17 +65,6 @@ final class JoinDistributor {
         if (keys.isEmpty() && left.branches().size() > 1) {
             return joinBranches(join, builder.gatherRows(left, probe), builder.gatherRows(right, build));
         }
-        if (keys.stream()
-                .anyMatch(key -> isBucket(left.findOrigin(key.left())) && isBucket(right.findOrigin(key.right())))) {
-            Branch branch = left.branches().getFirst();
-            // The other keys determine the bucket, and one key needs no hash table.
-            List<JoinKey> otherKeys = Plans.filterList(
-                    join.keys(), key -> join.keys().size() == 1 || !isBucket(left.findOrigin(key.left())));
-            Join localJoin = new Join(
-                    join.kind(), join.left(), join.right(), otherKeys, join.condition(), join.mark(), join.asofKey());
-            return Distribution.createUnpartitioned(branch.withNode(replaceInputs(
-                    localJoin, branch.node(), right.branches().getFirst().node())));
-        }
         boolean isBroadcast = keys.isEmpty() || (canBroadcast && isBroadcastCheapest(join, left, right, keys));
         JoinRoute route = context.acceptsRewrite(!isSmall)
                 ? chooseRoute(join, left, right, keys, preferredKeys, isBroadcast)
@@ -91,15 +80,6 @@ final class JoinDistributor {
         return isSmall
                 ? joinBranches(join, builder.gatherRows(left, probe), builder.gatherRows(right, build))
                 : joinPartitioned(join, left, right, keys);
-    }
-
-    /** A bucketed table has a second partition key column named bucket, which holds a hash of its join key. */
-    private static boolean isBucket(@Nullable KeyOrigin origin) {
-        return origin != null
-                && !origin.isNullExtended()
-                && origin.column().name().equals("bucket")
-                && origin.scan().columns().stream()
-                        .anyMatch(column -> column.column().equals(origin.column()) && column.partitionKeyIndex() == 1);
     }
 
     private Distribution joinOnCoordinator(Join join, Distribution left) {
