@@ -132,7 +132,8 @@ with any number of worker disks, or several catalog disks with one, and at most 
   three worker disks. The decision and the replacement needed one lock, or two workers would each have relied on the other's copy.
 - **The foreign cluster has the same names, secrets and tables,** so only its id keeps it from answering.
 - **XX001 is excused** only while the named worker has a lost disk and another worker has a fault. The excuse for the time of
-  restoration is gone, and no run needed it.
+  restoration was first removed altogether. Then in seed 8003 all three members of a set lost their disks, and reads failed for 1.4 s
+  after the round, until a former member had supplied the files. The excuse is back for rounds with three or more worker disks only.
 - The first runs with the query cache had no hit for a whole result, because `metadata_version()` is part of the key. One client now
   reads without it. The report prints such counters, so that a mechanism which did not run shows.
 
@@ -176,3 +177,5 @@ XX001 also appears when the intact replicas are merely unreachable and a restori
 
 Of the changes since `dbed90a`, two in the fence simulation accept more than before, both as the rewritten design requires: it
 wipes a worker that has halted as a fork, and it no longer expects reads after all of three workers restart without the catalog.
+The comparison of functions with PostgreSQL now also lets `mode` and the percentiles return either of two equal values. Every deleted
+test has a successor.

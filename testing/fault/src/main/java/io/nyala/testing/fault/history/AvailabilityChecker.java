@@ -10,6 +10,7 @@ import java.util.List;
 /** Checks durations and errors against the recorded faults: the deadline of P4, P5, and the liveness half of P6. */
 final class AvailabilityChecker {
     private static final long FAILURE_DEADLINE_MILLIS = 15_000;
+    private static final int REPLICA_COUNT = 3;
 
     private final History history;
     private final List<Fault> faults;
@@ -26,7 +27,7 @@ final class AvailabilityChecker {
         for (Read read : history.listCurrentReads()) {
             checkDuration(read.call(), read.maxAttemptCount());
             checkMissingFile(read.call());
-            if (read.call().error() != null) {
+            if (read.call().error() != null && !isMissingFromWholeSet(read.call())) {
                 checkFailedRead(read);
             }
         }
@@ -37,6 +38,7 @@ final class AvailabilityChecker {
             if (call.error() != null
                     && !call.hasErrorState(write.kind().getConflictStates())
                     && !hasRemovedCoordinator(call)
+                    && !isMissingFromWholeSet(call)
                     && findFaults(call).isEmpty()) {
                 violations.add(Violation.createForCall("P6", call, "a write failed without a fault: " + call.error()));
             }
@@ -95,12 +97,21 @@ final class AvailabilityChecker {
                         && reportsMissingFile(call, fault.nodes().getFirst()))
                 .anyMatch(diskLoss ->
                         overlapping.stream().anyMatch(other -> !other.equals(diskLoss) && isWorkerFault(other)));
-        if (call.hasErrorState("XX001") && !isExplained) {
+        if (call.hasErrorState("XX001") && !isExplained && !isMissingFromWholeSet(call)) {
             violations.add(Violation.createForCall(
                     "P6",
                     call,
                     "the faults %s do not explain the damaged file in: %s".formatted(overlapping, call.error())));
         }
+    }
+
+    /** If all members of a replica set have lost their disks, a file is unreadable until a former member has supplied it. */
+    private boolean isMissingFromWholeSet(Call call) {
+        return history.getEvents(Event.Restoration.class).stream()
+                .anyMatch(restoration -> restoration.workers().size() >= REPLICA_COUNT
+                        && restoration.workers().stream().anyMatch(name -> reportsMissingFile(call, name))
+                        && call.startMillis() <= restoration.endMillis()
+                        && call.endMillis() >= restoration.startMillis());
     }
 
     private static boolean stopsSeveralWorkers(Fault fault) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.PastRead.class),
     @JsonSubTypes.Type(Event.CacheableRead.class),
     @JsonSubTypes.Type(Event.Fault.class),
+    @JsonSubTypes.Type(Event.Restoration.class),
     @JsonSubTypes.Type(Event.Dispatch.class),
     @JsonSubTypes.Type(Event.Activity.class),
     @JsonSubTypes.Type(Event.Incident.class)
@@ -72,6 +73,9 @@ sealed interface Event {
      * @param endMillis when the whole cluster had recovered
      */
     record Fault(FaultKind kind, String role, List<String> nodes, long startMillis, long endMillis) implements Event {}
+
+    /** The time after a round's end during which the workers with an old or empty disk were still copying their files. */
+    record Restoration(List<String> workers, long startMillis, long endMillis) implements Event {}
 
     /** The start messages in one worker's log, and those among them that went to a node that it had marked dead. */
     record Dispatch(String coordinator, long startCount, List<String> startsToDeadNodes) implements Event {}

@@ -85,6 +85,12 @@ final class FaultInjector {
             Await.waitUntil(
                     "every worker has restored its replicas",
                     () -> workerNames.stream().allMatch(this::hasAllReplicas));
+            List<String> restoredNames = faults.stream()
+                    .filter(fault ->
+                            fault.role().equals("worker") && fault.kind().isDiskLoss())
+                    .map(fault -> fault.nodes().getFirst())
+                    .toList();
+            history.appendEvent(new Event.Restoration(restoredNames, endMillis, history.getElapsedMillis()));
             awaitCatchUp();
             return true;
         } catch (ExecutionException | IOException | NyalaException | AssertionError e) {

@@ -149,6 +149,16 @@ class HistoryTest {
     }
 
     @Test
+    void restorationExcusesOnlyAMissingFileAfterTheLossOfThreeDisks() {
+        Event twoDisks = new Event.Restoration(List.of("worker-2", "worker-3"), 1000, 3000);
+        Event threeDisks = new Event.Restoration(List.of("worker-2", "worker-3", "worker-4"), 1000, 3000);
+        Read read = createFailedRead(1, 10, "XX001 cannot read data file 1.parquet on worker worker-2: it is missing");
+        assertThat(findPromises(twoDisks, read)).containsExactly("P6");
+        assertThat(findPromises(threeDisks, read)).isEmpty();
+        assertThat(findPromises(threeDisks, createFailedRead(1, 10))).containsExactly("P6");
+    }
+
+    @Test
     void removedWorkerMayFailButNotReadStale() {
         Fault removal = new Fault(FaultKind.REMOVAL, "worker", List.of(COORDINATOR), 110, 150);
         assertThat(findPromises(removal, createFailedRead(3, 10))).isEmpty();
