@@ -11,7 +11,6 @@ import io.nyala.coordinator.schedule.Schedule;
 import io.nyala.coordinator.spool.ResultSpool;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.health.WorkerState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Registration;
 import io.nyala.worker.Failures;
@@ -199,11 +198,9 @@ final class Attempt {
     /** Probes the nodes that are due, and returns those that are late. */
     LatenessDetector.LateNodes checkLateness() {
         lateness.takeDueProbes(getLatenessNanos(getElapsedNanos())).forEach(this::sendProbe);
-        MembershipView view = runtime.getMembership().getView();
-        return lateness.findLateNodes(getLatenessNanos(getElapsedNanos()), nodeIndex -> {
-            WorkerInfo current = view.findWorker(getWorker(nodeIndex).name());
-            return current != null && (current.slow() || current.state() != WorkerState.ALIVE);
-        });
+        return lateness.findLateNodes(
+                getLatenessNanos(getElapsedNanos()),
+                nodeIndex -> runtime.isFlagged(getWorker(nodeIndex).name()));
     }
 
     /** Once per SAMPLE_INTERVAL_NANOS, returns the figures received so far, and asks the running nodes for new ones. */
