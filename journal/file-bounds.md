@@ -31,7 +31,12 @@ the guess, and broadcast new bounds for the whole table.
 | The commit request per file | 28 B | 69 B |
 
 The last row was overlooked at first. It would have made a million-file import exceed the 30 MB of one commit, so a commit of
-more than 125,000 files omits bounds and leaves them to the footers. The cause of the 1.2 MB of heap was not found.
+more than 125,000 files omits bounds and leaves them to the footers.
+
+The 1.2 MB of heap were **wrongly blamed on the bounds**. A restart replays the log since the last checkpoint onto the heap, and
+the checkpoint threshold is random: the same code gave 5.8 MB in another run, and `dbed90a`, which has no bounds, 6.8 and 7.7 MB.
+A mapped blob now keeps only its memory segment, without a `ByteBuffer` of 64 bytes. Three runs then gave 5.3, 6.3 and 6.9 MB, and
+8.8 to 9.4 MB for the catalog, against 10.6 and 12.5 MB in `dbed90a`.
 
 ## Functions and time zones
 

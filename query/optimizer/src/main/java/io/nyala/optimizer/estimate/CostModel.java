@@ -2,8 +2,12 @@ package io.nyala.optimizer.estimate;
 
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.partition.PrunedScan;
+import io.nyala.optimizer.partition.ScanRanges;
 import io.nyala.plan.ScanCost;
 import io.nyala.plan.ShuffleSizing;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The CPU time of operators in nanoseconds, summed over all nodes. Only the ratios between the constants matter. */
 public final class CostModel {
@@ -51,6 +55,9 @@ public final class CostModel {
     /** The share of a node's query memory that the rows of one broadcast build side may fill. */
     private static final double MAX_BROADCAST_MEMORY_SHARE = 0.15;
 
+    private record RouteKey(ScanRanges receivers, @Nullable ScanRanges senders, int senderCount) {}
+
+    private final Map<RouteKey, RouteEstimate> routeEstimates = new HashMap<>();
     private final int workerCount;
     private final double maxBroadcastBytes;
 
@@ -161,6 +168,13 @@ public final class CostModel {
 
     public double estimateShuffle(Estimate input, int senderCount, int receiverCount) {
         return estimateTransfer(input) + (double) senderCount * receiverCount * STREAM_NANOS;
+    }
+
+    /** Caches RouteEstimate.estimateRoute, which visits every file, since several passes ask about one join. */
+    public RouteEstimate estimateRoute(ScanRanges receivers, @Nullable ScanRanges senders, int senderCount) {
+        return routeEstimates.computeIfAbsent(
+                new RouteKey(receivers, senders, senderCount),
+                _ -> RouteEstimate.estimateRoute(receivers, senders, senderCount));
     }
 
     /** Returns the cost of sending each row of input to the nodes whose files may hold its key. */

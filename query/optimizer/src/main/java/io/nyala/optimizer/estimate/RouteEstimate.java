@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RouteEstimate(double filesPerRow, double filePairCount, double maxFileLoad) {
     /** @param senders null if each of senderCount nodes may send any key */
-    public static RouteEstimate estimateRoute(ScanRanges receivers, @Nullable ScanRanges senders, int senderCount) {
+    static RouteEstimate estimateRoute(ScanRanges receivers, @Nullable ScanRanges senders, int senderCount) {
         double meanOverlap = 0;
         for (FileRange file : receivers.getFiles()) {
             meanOverlap += receivers.getRowFraction(file)

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 
 /** The range of one column in each file of a scan. A file without bounds may hold any value. */
@@ -20,6 +19,8 @@ public final class ScanRanges {
     private final Map<Long, KeyRange> rangesByFileId = new Long2ObjectOpenHashMap<>();
     private final List<FileRange> filesByMinimum;
     private final List<FileRange> filesByMaximum;
+    private final long[] sortedMinimums;
+    private final long[] sortedMaximums;
     private long rowCount;
     private long maxFileRowCount;
     private int nullableFileCount;
@@ -40,6 +41,12 @@ public final class ScanRanges {
         filesByMinimum.sort(Comparator.comparingLong(file -> file.range.minimum()));
         filesByMaximum = new ArrayList<>(filesByMinimum);
         filesByMaximum.sort(Comparator.comparingLong(file -> file.range.maximum()));
+        sortedMinimums = new long[files.size()];
+        sortedMaximums = new long[files.size()];
+        for (int index = 0; index < files.size(); index++) {
+            sortedMinimums[index] = filesByMinimum.get(index).range.minimum();
+            sortedMaximums[index] = filesByMaximum.get(index).range.maximum();
+        }
     }
 
     /** Returns the files that may hold a value other than NULL. */
@@ -106,20 +113,19 @@ public final class ScanRanges {
     }
 
     private int countStartedFiles(long key) {
-        return countLeadingFiles(index -> filesByMinimum.get(index).range.minimum() <= key);
+        return key == Long.MAX_VALUE ? files.size() : countLesserKeys(sortedMinimums, key + 1);
     }
 
     private int countEndedFiles(long key) {
-        return countLeadingFiles(index -> filesByMaximum.get(index).range.maximum() < key);
+        return countLesserKeys(sortedMaximums, key);
     }
 
-    /** Returns the first index at which condition, which holds for a prefix of the indexes, is false. */
-    private int countLeadingFiles(IntPredicate condition) {
+    private static int countLesserKeys(long[] sortedKeys, long key) {
         int low = 0;
-        int high = files.size();
+        int high = sortedKeys.length;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (condition.test(middle)) {
+            if (sortedKeys[middle] < key) {
                 low = middle + 1;
             } else {
                 high = middle;

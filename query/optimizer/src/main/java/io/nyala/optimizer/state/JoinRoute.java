@@ -107,8 +107,8 @@ public record JoinRoute(
                 return;
             }
             KeyOrigin sender = sent.originFinder.apply(sendsLeft ? key.left() : key.right());
-            RouteEstimate route = RouteEstimate.estimateRoute(
-                    receiverRanges, sender == null ? null : rangeReader.apply(sender), sent.nodeCount);
+            RouteEstimate route = state.costModel()
+                    .estimateRoute(receiverRanges, sender == null ? null : rangeReader.apply(sender), sent.nodeCount);
             CostModel costModel = state.costModel();
             double cost = costModel.estimateRouting(sent.rows, route, sent.nodeCount, local.nodeCount)
                     + (sendsLeft
