@@ -5,6 +5,7 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.TableScan;
@@ -25,14 +26,7 @@ final class ProjectedScans {
     /** Adds condition to the filter of scan, which is below root, if that excludes a file. */
     static PlanNode restrictScan(PlanNode root, TableScan scan, Expression condition, PartitionPruner pruner) {
         Expression filter = combineConjuncts(Plans.concatenate(splitConjuncts(scan.filter()), List.of(condition)));
-        TableScan restricted = new TableScan(
-                scan.scanId(),
-                scan.tableId(),
-                scan.tableName(),
-                scan.columns(),
-                filter,
-                scan.outputs(),
-                scan.isReplicated());
+        TableScan restricted = ExpressionRewrites.replaceFilter(scan, filter);
         return pruner.pruneScan(restricted).getFileCount()
                         < pruner.pruneScan(scan).getFileCount()
                 ? PlanTraversal.rewriteBottomUp(root, node -> node instanceof TableScan ? restricted : node)
