@@ -22,4 +22,9 @@ final class ClicksTest extends TpcSuiteTest {
                         "null_fraction",
                         "0.1"));
     }
+
+    @Override
+    protected int getMaxEmptyAnswerCount() {
+        return 5;
+    }
 }

@@ -24,4 +24,9 @@ final class SensorsTest extends TpcSuiteTest {
                         "cardinality",
                         "0.05"));
     }
+
+    @Override
+    protected int getMaxEmptyAnswerCount() {
+        return 2;
+    }
 }

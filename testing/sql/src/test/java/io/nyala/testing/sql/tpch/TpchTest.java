@@ -10,4 +10,9 @@ final class TpchTest extends TpcSuiteTest {
     protected QuerySuite createSuite(double scaleFactor) {
         return new TpchSuite(scaleFactor);
     }
+
+    @Override
+    protected int getMaxEmptyAnswerCount() {
+        return 1;
+    }
 }
