@@ -53,7 +53,7 @@ final class FailureDetector {
         /** The worker that has reported it silent since its last heartbeat. */
         @Nullable
         String silenceReporterName;
-        /** Two workers have done so, or its rack seems to be cut off. */
+        /** Two workers have done so, or its rack seems to be partitioned. */
         boolean isReportedSilent;
 
         long silentNanos;

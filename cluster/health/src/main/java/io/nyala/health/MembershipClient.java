@@ -204,7 +204,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         peerMonitor.greetAllPeers();
     }
 
-    /** The subscriber watches this connection, so heartbeats do not pile up behind a silent service. */
+    /** The subscriber watches this connection, so heartbeats are not queued without bound for a silent service. */
     private void sendHeartbeat() {
         Connection connection = transport.getConnection(config.serviceAddress(), Lane.CONTROL);
         if (connection != serviceConnection) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What IMPORT FILES reads.
  *
  * @param path relative to each worker's import directory
- * @param isMove whether the import takes the sources away, so that no replica needs to be a copy
+ * @param isMove whether the import removes the source files, so that no replica needs to be a copy
  * @param skippedFiles for IMPORT NEW FILES the files to leave out, and otherwise null
  * @param skipsStoppedWorkers whether a dead worker causes a warning instead of an error
  * @param skipsHiddenFiles as in SourceTree.listFiles

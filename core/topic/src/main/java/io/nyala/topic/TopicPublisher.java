@@ -203,7 +203,7 @@ public final class TopicPublisher {
         }
     }
 
-    /** Sends one batch to each laggard in turn until the interval's budget is spent. */
+    /** Sends one batch to each lagging subscriber in turn until the interval's budget is spent. */
     private void serveLaggards() {
         long budgetBytes = CATCH_UP_BYTES_PER_INTERVAL;
         while (budgetBytes > 0 && !laggards.isEmpty()) {

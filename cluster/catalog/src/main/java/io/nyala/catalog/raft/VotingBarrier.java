@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * restarted one cannot tell whether it does. So it takes no part until it has seen the other replicas' terms and logs,
  * and from then on acts as if it had the highest of them: it follows no earlier term, votes in no term in which it may
  * have voted, and helps elect only a log at least as advanced. It goes on without a replica only if the RecoveryRule
- * allows that. Unless a majority vouches for the term, it jumps to an unused one. No I/O; thread-safe.
+ * allows that. Unless a majority confirms the term, it moves to an unused term. No I/O; thread-safe.
  */
 public final class VotingBarrier {
     /** Elections raise the term by 1, and a jump raises it to a time in milliseconds, at least a second later. */

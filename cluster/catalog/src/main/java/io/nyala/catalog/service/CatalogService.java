@@ -137,7 +137,7 @@ public final class CatalogService implements AutoCloseable {
                 : RecoveryMessages.createStatus(electionEvidence.findAwaitedNodes(states), List.of());
     }
 
-    /** An election or a start of the cluster waits for a moment too, which is not worth a message. */
+    /** Does not report the short wait of an ordinary election or cluster start. */
     private void publishRecoveryStatus(RecoveryStatus status) {
         waitTickCount = status.getReason().isEmpty() ? 0 : waitTickCount + 1;
         if (waitTickCount % WARNING_TICK_COUNT == FIRST_WARNING_TICK_COUNT) {

@@ -27,7 +27,7 @@ final class DurablePrefix {
         this.scheduler = scheduler;
     }
 
-    /** Takes the values of a state that precedes an acknowledged commit. */
+    /** baseVersion and baseNextWriteId are those of a state that precedes an acknowledged commit. */
     void recordCommit(long baseVersion, long baseNextWriteId) {
         version = Math.max(version, baseVersion);
         writeIdLimit = Math.max(writeIdLimit, baseNextWriteId + SKIPPED_WRITE_ID_COUNT);

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * @param knownStates the leader's own state, and then those that it has fetched from workers
  * @param clusterId the id on the leader's disk, which a state without an epoch must not replace by a new one
  * @param reports the workers' reports since the leader's announcement, without the abandoned workers
- * @param abandonedNames the nodes that an operator has given up, which count as empty disks
+ * @param abandonedNames the nodes that an operator has abandoned, which count as empty disks
  */
 record HistoryChoice(
         List<MetadataState> knownStates,

@@ -190,7 +190,7 @@ final class ServingLeader {
         syncTracker.failWaiters(createStoppedError());
     }
 
-    /** Returns the witnesses for which request would wait in vain. */
+    /** Returns the witnesses whose unresponsiveness would block the acknowledgement of request. */
     private List<String> findBlockingWitnesses(CommitRequest request) {
         return !isDurabilityRequired(request)
                         || (!request.getSync() && runtime.log().areAllReplicasResponsive())

@@ -86,7 +86,7 @@ final class WorkerRegistry {
         return reports;
     }
 
-    /** Records the nodes that an operator has given up. The decision expires, so that it covers no later outage. */
+    /** Records the nodes that an operator has abandoned. The decision expires, so that it covers no later outage. */
     void abandonNodes(Set<String> names) {
         abandonedNames = names;
         abandonTick = tickCount;

@@ -65,7 +65,7 @@ final class WitnessStatus {
         verifiedPauseCount = countAtStart;
     }
 
-    /** Reads the flags first, so that they never vouch for an older position. */
+    /** Reads the flags first, so that the reply's position is at least as recent as its flags. */
     WitnessReply createReply() {
         return WitnessReply.newBuilder()
                 .setEmptyDisk(replica.isIncomplete())

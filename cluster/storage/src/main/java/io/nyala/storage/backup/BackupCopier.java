@@ -41,7 +41,7 @@ public final class BackupCopier {
     private static final int BATCH_FILE_COUNT = 8;
     private static final int BATCHES_PER_WORKER = 2;
 
-    /** A file that is in so many consecutive versions, and that no worker can copy, fails the backup. */
+    /** The number of consecutive versions with a file that no worker can copy, after which the backup fails. */
     private static final int MAX_FAILURE_COUNT = 5;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);

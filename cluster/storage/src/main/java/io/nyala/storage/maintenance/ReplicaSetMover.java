@@ -101,7 +101,7 @@ final class ReplicaSetMover {
      * target may lose its copies by a restart at any time, so it confirms all of them ahead of each commit.
      */
     private void runMove(Move move) {
-        // Without a new member, the remaining ones must prove their copies before the set gives up another.
+        // Without a new member, the remaining ones must confirm their replicas before another member is removed.
         List<String> targetNames = move.getAddedNames().isEmpty()
                 ? move.workerNames().stream()
                         .filter(peers.membership().getView()::isAlive)

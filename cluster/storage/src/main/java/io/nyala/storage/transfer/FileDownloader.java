@@ -155,7 +155,7 @@ public final class FileDownloader {
 
     /**
      * Throws CancellationException if chunk is late and shouldPostpone. Queries share the download of a cached file, so a
-     * source that has fallen silent would otherwise hold up all of them, second attempts included.
+     * source that has stopped responding would otherwise block all of them, second attempts included.
      */
     private static byte[] awaitChunk(CompletableFuture<byte[]> chunk, BooleanSupplier shouldPostpone) {
         while (!Futures.awaitResult(

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Decides which nodes hold up an attempt. It does no I/O. Its times count from the start of dispatch, and the caller
+ * Decides which nodes delay an attempt. It does no I/O. Its times count from the start of dispatch, and the caller
  * leaves out the time during which this process was paused. Node 0, the coordinator, is never late.
  */
 final class LatenessDetector {

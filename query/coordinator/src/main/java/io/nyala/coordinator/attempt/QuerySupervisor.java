@@ -203,7 +203,7 @@ public final class QuerySupervisor implements AutoCloseable {
     }
 
     /**
-     * Whether failure suggests that the coordinator itself is cut off: its own write reached no replica target, or it is
+     * Whether failure suggests that the coordinator itself is partitioned: its own write reached no replica target, or it is
      * the second silent connection within REPEATED_SILENCE_NANOS. A third silence would exceed the 15 s of promise P4.
      */
     private boolean isPartitioned(Failure failure) {

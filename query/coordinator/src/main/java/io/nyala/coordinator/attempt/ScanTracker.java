@@ -18,7 +18,7 @@ final class ScanTracker {
     private static final double UNCOMPARED_FACTOR = 4;
 
     private static final double PEER_FACTOR = 3;
-    /** The last few nodes are cheap to repeat, and alone hold up the attempt. */
+    /** The scans of the last few pending nodes are cheap to repeat, and determine the attempt's latency. */
     private static final double TAIL_PEER_FACTOR = 1.5;
 
     private static final int TAIL_DIVISOR = 16;

@@ -36,7 +36,7 @@ public final class Exclusions {
         avoidedNames.add(workerName);
     }
 
-    /** Avoids the rack of lateNames if they share one that is small, since all of it may have been cut off. */
+    /** Avoids the rack of lateNames if they share one that is small, since all of it may be partitioned. */
     public void avoidCommonRack(List<String> lateNames, MembershipView view) {
         WorkerInfo first = view.findWorker(lateNames.getFirst());
         Set<String> rackNames = view.getWorkers().stream()

@@ -230,7 +230,7 @@ public final class FragmentScheduler {
 
     /**
      * Chooses the receivers of a shuffle before the files are assigned, so that they get fewer. Every receiver waits for
-     * every sender, so a receiver's own scan would hold up all of them. Returns nothing for a shuffle to one node.
+     * every sender, so a receiver's own scan would delay all of them. Returns nothing for a shuffle to one node.
      */
     private Optional<List<Participant>> reserveReceivers(long byteCount) {
         int fileCount = 0;

@@ -33,7 +33,7 @@ public sealed interface AlterAction {
     /** Drops every partition that satisfies all filters. */
     record DropPartition(List<PartitionFilter> filters, boolean ifExists) implements AlterAction {}
 
-    /** @param isMove whether the import takes the sources away */
+    /** @param isMove whether the import removes the source files */
     record ImportFiles(String path, Map<String, String> options, boolean isMove, boolean isNewOnly)
             implements AlterAction {}
 }

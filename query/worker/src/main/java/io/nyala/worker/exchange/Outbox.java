@@ -30,7 +30,7 @@ public final class Outbox implements RoutedSink {
                 streams.stream().map(stream -> stream.doneFuture).toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Releases the streams without ending them, so no receiver takes the rows so far for the whole output. */
+    /** Releases the streams without ending them, so no receiver treats the rows that it has received as the complete output. */
     public void abortOutput() {
         streams.forEach(OutboundStream::stopStream);
     }
