@@ -32,6 +32,7 @@
     <module>query/optimizer</module>
     <module>query/execution</module>
     <module>query/worker</module>
+    <module>query/runtime</module>
     <module>query/coordinator</module>
     <module>server/pgwire</module>
     <module>server/daemon</module>

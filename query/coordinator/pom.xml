@@ -17,12 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.nyala</groupId>
-      <artifactId>nyala-optimizer</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.nyala</groupId>
-      <artifactId>nyala-worker</artifactId>
+      <artifactId>nyala-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -30,13 +25,4 @@
       <artifactId>scram-common</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -1,8 +1,8 @@
 package io.nyala.benchmark.client;
 
-import io.nyala.benchmark.BenchmarkCluster;
-import io.nyala.cli.ConnectionOptions;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.cli.NyalaCommand;
+import io.nyala.cli.connection.ConnectionOptions;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package io.nyala.benchmark.client;
 
-import io.nyala.benchmark.BenchmarkCluster;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.benchmark.suite.QueryAnswer;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.nyala.benchmark.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.nyala.benchmark.BenchmarkCluster;
-import io.nyala.cli.ConnectionOptions;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
+import io.nyala.cli.connection.ConnectionOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;

@@ -1,7 +1,8 @@
 package io.nyala.benchmark.freight;
 
-import io.nyala.benchmark.BenchmarkCluster;
-import io.nyala.benchmark.BenchmarkCluster.Worker;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
+import io.nyala.benchmark.cluster.BenchmarkCluster.Worker;
+import io.nyala.benchmark.freight.data.DataOptions;
 import io.nyala.benchmark.freight.data.FileGenerator;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.AnswerChecker;

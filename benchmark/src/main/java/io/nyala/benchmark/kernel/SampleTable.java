@@ -1,13 +1,13 @@
 package io.nyala.benchmark.kernel;
 
-import io.nyala.analyzer.AnalysisContext;
 import io.nyala.analyzer.Analyzer;
-import io.nyala.analyzer.Parameters;
-import io.nyala.function.ConstantFolder;
+import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.Parameters;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.Projection;
 import io.nyala.function.SessionFunctions;
+import io.nyala.function.evaluator.ConstantFolder;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
@@ -17,9 +17,9 @@ import io.nyala.parser.ast.Statement;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.nyala.benchmark.metadata;
 
-import io.nyala.benchmark.BenchmarkCluster;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.benchmark.freight.driver.AnswerChecker;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.cli.cluster.ClusterLauncher;

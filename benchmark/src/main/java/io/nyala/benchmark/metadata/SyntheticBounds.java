@@ -1,11 +1,11 @@
 package io.nyala.benchmark.metadata;
 
 import io.nyala.function.datetime.Timestamps;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.bounds.BoundsCollector;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.FileAttributes;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,6 +1,6 @@
 package io.nyala.benchmark.suite;
 
-import io.nyala.benchmark.BenchmarkCluster;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.benchmark.suite.SuiteComparison.Engine;
 import io.nyala.optimizer.OptionalRule;
 import java.io.IOException;

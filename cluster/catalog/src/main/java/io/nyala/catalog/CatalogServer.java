@@ -1,6 +1,7 @@
 package io.nyala.catalog;
 
 import io.nyala.catalog.raft.RatisLog;
+import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.CatalogRuntime;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.state.CatalogStore;

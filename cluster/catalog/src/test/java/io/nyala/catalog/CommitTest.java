@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.Futures;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.protocol.MetadataMessages;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package io.nyala.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.common.PortReservation;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
@@ -9,11 +10,11 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.state.WitnessSet;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
-import io.nyala.rpc.NettyTransport;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.TransportConfig;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

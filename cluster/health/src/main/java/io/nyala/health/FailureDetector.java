@@ -6,7 +6,7 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.health.proto.Member;
 import io.nyala.health.proto.MemberState;
 import io.nyala.health.proto.ProbeResult;
-import io.nyala.rpc.RunningTime;
+import io.nyala.rpc.protocol.RunningTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -233,7 +233,7 @@ final class FailureDetector {
     private Worker mergeMember(Member member) {
         Worker worker = workers.get(member.getName());
         if (worker == null || Members.supersedes(member, worker.member)) {
-            worker = new Worker(Members.clearOpinions(member));
+            worker = new Worker(Members.clearServiceFlags(member));
             workers.put(member.getName(), worker);
             output.publishMember(worker.member);
         }

@@ -10,10 +10,10 @@ import io.nyala.health.proto.ProbeResponse;
 import io.nyala.health.proto.ProbeResult;
 import io.nyala.health.proto.SlowNodeReport;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import io.nyala.topic.Topic;
 import io.nyala.topic.TopicLog;
 import io.nyala.topic.TopicPublisher;
@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The health service: feeds heartbeats to the failure detector, and publishes its decisions and a load digest as the
  * membership topic. It keeps nothing on disk; each start is a new epoch, which the workers seed from their views. State
- * is confined to the scheduler.
+ * is confined to the control loop.
  */
 public final class HealthServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HealthServer.class);
@@ -62,8 +62,8 @@ public final class HealthServer implements AutoCloseable {
     public HealthServer(RpcTransport transport, FailureDetectorConfig config, RandomGenerator random) {
         this.transport = transport;
         this.config = config;
-        Scheduler scheduler = transport.getScheduler();
-        this.detector = new FailureDetector(config, scheduler, random, new DetectorOutput());
+        ControlLoop controlLoop = transport.getControlLoop();
+        this.detector = new FailureDetector(config, controlLoop, random, new DetectorOutput());
         this.publisher =
                 new TopicPublisher(transport, Topic.MEMBERSHIP, new Source(random.nextLong(1, Long.MAX_VALUE)));
         transport.registerHandler(HealthMessageTypes.PING, message -> message.respond(Unpooled.EMPTY_BUFFER));
@@ -82,8 +82,8 @@ public final class HealthServer implements AutoCloseable {
                 message -> detector.recordSilenceReport(
                         message.parsePayload(SlowNodeReport.parser()).getName(),
                         message.getSender().name()));
-        timers.add(scheduler.scheduleRepeating(FailureDetectorConfig.TICK_INTERVAL, this::handleTick));
-        timers.add(scheduler.scheduleRepeating(DIGEST_INTERVAL, this::publishDigest));
+        timers.add(controlLoop.scheduleRepeating(FailureDetectorConfig.TICK_INTERVAL, this::handleTick));
+        timers.add(controlLoop.scheduleRepeating(DIGEST_INTERVAL, this::publishDigest));
     }
 
     /** Returns the published members. Thread-safe. */
@@ -125,7 +125,7 @@ public final class HealthServer implements AutoCloseable {
     }
 
     private void publishDelta() {
-        transport.getScheduler().checkInLoop();
+        transport.getControlLoop().checkInLoop();
         MemberList.Builder delta = MemberList.newBuilder().addAllMembers(changedMembers.values());
         ByteString loadCodes = detector.getLoadCodes();
         if (!loadCodes.equals(publishedLoadCodes)) {
@@ -161,7 +161,7 @@ public final class HealthServer implements AutoCloseable {
                     member.getDraining() ? ", draining" : "",
                     member.getSlow() ? ", slow" : "");
             if (changedMembers.isEmpty()) {
-                transport.getScheduler().schedule(PUBLISH_DELAY, HealthServer.this::publishDelta);
+                transport.getControlLoop().schedule(PUBLISH_DELAY, HealthServer.this::publishDelta);
             }
             changedMembers.put(member.getName(), member);
         }
@@ -179,7 +179,8 @@ public final class HealthServer implements AutoCloseable {
                             ProbeResponse.parser(),
                             config.probeTimeout().plus(PROBE_RESPONSE_MARGIN))
                     .exceptionally(_ -> ProbeResponse.getDefaultInstance())
-                    .thenAcceptAsync(response -> resultListener.accept(response.getResult()), transport.getScheduler());
+                    .thenAcceptAsync(
+                            response -> resultListener.accept(response.getResult()), transport.getControlLoop());
         }
     }
 

@@ -31,7 +31,7 @@ final class Members {
     }
 
     /** Returns member without the suspicion and the slow flag, which hold only while the service asserts them. */
-    static Member clearOpinions(Member member) {
+    static Member clearServiceFlags(Member member) {
         Member.Builder cleared = member.toBuilder().clearSlow();
         return (isDead(member) ? cleared : cleared.clearState()).build();
     }

@@ -4,19 +4,19 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.health.proto.Greeting;
 import io.nyala.health.proto.Heartbeat;
 import io.nyala.health.proto.Member;
 import io.nyala.health.proto.MemberList;
+import io.nyala.health.proto.PeerHello;
 import io.nyala.health.proto.SlowNodeReport;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import io.nyala.topic.Topic;
 import io.nyala.topic.TopicSink;
 import io.nyala.topic.TopicSnapshot;
@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's side of the health protocol. Its records merge three sources: the membership topic, the stored view and the
- * greetings of peers. A record is replaced only by Members.supersedes or by the service's opinion of the same
- * incarnation, so a restarted service that knows nobody changes nothing. State is confined to the scheduler; public
+ * PeerHello messages of peers. A record is replaced only by Members.supersedes or by the service's record of the same
+ * incarnation, so a restarted service that knows nobody changes nothing. State is confined to the control loop; public
  * methods are thread-safe.
  */
 public final class MembershipClient implements MembershipService, AutoCloseable {
@@ -51,7 +51,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private static final Duration PEER_CHANGE_DELAY = Duration.ofMillis(5);
 
     private final RpcTransport transport;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final MembershipConfig config;
     private final ViewStore store;
     private final String localName;
@@ -83,12 +83,12 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         this.transport = transport;
         this.silenceReporter =
                 new SilenceReporter(transport, name -> sendReport(HealthMessageTypes.SILENCE_REPORT, name));
-        this.scheduler = transport.getScheduler();
+        this.controlLoop = transport.getControlLoop();
         this.config = config;
         this.store = store;
         this.localName = transport.getLocalIdentity().name();
         this.subscriber = new TopicSubscriber(
-                transport, Topic.MEMBERSHIP, () -> List.of(config.serviceAddress()), new Sink(), scheduler);
+                transport, Topic.MEMBERSHIP, () -> List.of(config.serviceAddress()), new Sink(), controlLoop);
         this.peerMonitor = new PeerMonitor(transport, new MonitorOwner());
         for (Member member : store.loadMembers()) {
             if (!member.getName().equals(localName)) {
@@ -102,15 +102,16 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     /** Starts to follow the membership topic. Other nodes do not see this worker before joinCluster. */
     public void start() {
-        transport.registerHandler(HealthMessageTypes.GREETING, this::handleGreeting);
+        transport.registerHandler(HealthMessageTypes.PEER_HELLO, this::handleHello);
         Prober.registerHandlers(transport);
         subscriber.start();
-        scheduler.execute(() -> heartbeatTimer = scheduler.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat));
+        controlLoop.execute(
+                () -> heartbeatTimer = controlLoop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat));
     }
 
     /** Announces the local worker to the service and to the known peers. Call when it is ready to run fragments. */
     public void joinCluster() {
-        scheduler.execute(() -> {
+        controlLoop.execute(() -> {
             joined = true;
             members.values().forEach(this::monitorPeer);
             announceLocalMember();
@@ -119,7 +120,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     /** Tells the other nodes to give this worker no new work. */
     public void startDraining() {
-        scheduler.execute(() -> {
+        controlLoop.execute(() -> {
             draining = true;
             announceLocalMember();
         });
@@ -162,10 +163,10 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     @Override
     public void checkLatePeer(WorkerInfo peer) {
-        transport.getScheduler().execute(() -> silenceReporter.pingPeer(peer));
+        transport.getControlLoop().execute(() -> silenceReporter.pingPeer(peer));
     }
 
-    /** Sets the source of this worker's ProcessorMeter figure, which is read once a second on the scheduler. */
+    /** Sets the source of this worker's ProcessorMeter figure, which is read once a second on the control loop. */
     public void setCalibrationSupplier(IntSupplier supplier) {
         calibrationSupplier = supplier;
     }
@@ -183,7 +184,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     @Override
     public void close() {
         subscriber.close();
-        scheduler.execute(() -> heartbeatTimer.close());
+        controlLoop.execute(() -> heartbeatTimer.close());
     }
 
     private Member getLocalMember() {
@@ -198,10 +199,10 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private void announceLocalMember() {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         updateView();
         sendHeartbeat();
-        peerMonitor.greetAllPeers();
+        peerMonitor.probeAllPeers();
     }
 
     /** The subscriber watches this connection, so heartbeats are not queued without bound for a silent service. */
@@ -213,7 +214,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
             connection.addCloseListener(_ -> {
                 if (serviceConnection == connection) {
                     setServiceConnected(false);
-                    peerMonitor.greetDeadPeers();
+                    peerMonitor.probeDeadPeers();
                 }
             });
             connection
@@ -223,7 +224,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                                 setServiceConnected(connection.isOpen());
                                 seedService(connection);
                             },
-                            scheduler);
+                            controlLoop);
         }
         if (joined) {
             connection.send(
@@ -259,31 +260,31 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         }
     }
 
-    private void handleGreeting(InboundMessage message) {
+    private void handleHello(InboundMessage message) {
         if (!joined) {
             throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "node " + localName + " has not joined the cluster");
         }
-        Greeting greeting = message.parsePayload(Greeting.parser());
-        acceptGreeting(greeting);
-        message.respond(createGreeting(greeting.getSender().getName()));
+        PeerHello hello = message.parsePayload(PeerHello.parser());
+        acceptHello(hello);
+        message.respond(createHello(hello.getSender().getName()));
     }
 
-    private Greeting createGreeting(String peerName) {
-        return Greeting.newBuilder()
+    private PeerHello createHello(String peerName) {
+        return PeerHello.newBuilder()
                 .setSender(getLocalMember())
                 .setReceiver(members.getOrDefault(peerName, Member.getDefaultInstance()))
                 .build();
     }
 
-    private void acceptGreeting(Greeting greeting) {
-        Member sender = greeting.getSender();
+    private void acceptHello(PeerHello hello) {
+        Member sender = hello.getSender();
         if (!sender.getName().equals(localName) && Members.supersedes(sender, members.get(sender.getName()))) {
             putMember(sender);
             seedNeeded = true;
             scheduleViewUpdate();
         }
-        if (greeting.getReceiver().getName().equals(localName)) {
-            rejoinIfDead(greeting.getReceiver());
+        if (hello.getReceiver().getName().equals(localName)) {
+            rejoinIfDead(hello.getReceiver());
         }
     }
 
@@ -302,7 +303,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private void putMember(Member member) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         members.put(member.getName(), member);
         monitorPeer(member);
     }
@@ -316,7 +317,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private void scheduleViewUpdate() {
         if (!viewUpdateScheduled) {
             viewUpdateScheduled = true;
-            scheduler.schedule(PEER_CHANGE_DELAY, () -> {
+            controlLoop.schedule(PEER_CHANGE_DELAY, () -> {
                 viewUpdateScheduled = false;
                 updateView();
             });
@@ -334,7 +335,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         }
         if (!saveScheduled) {
             saveScheduled = true;
-            scheduler.schedule(SAVE_DELAY, this::saveView);
+            controlLoop.schedule(SAVE_DELAY, this::saveView);
         }
     }
 
@@ -342,7 +343,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         saveScheduled = false;
         Stream<Member> localMember = config.rack() == null ? Stream.empty() : Stream.of(getLocalMember());
         store.saveMembers(Stream.concat(members.values().stream(), localMember)
-                .map(Members::clearOpinions)
+                .map(Members::clearServiceFlags)
                 .toList());
     }
 
@@ -376,13 +377,13 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     private final class MonitorOwner implements PeerMonitor.Owner {
         @Override
-        public Greeting createGreeting(String peerName) {
-            return MembershipClient.this.createGreeting(peerName);
+        public PeerHello createHello(String peerName) {
+            return MembershipClient.this.createHello(peerName);
         }
 
         @Override
-        public void acceptGreeting(Greeting greeting) {
-            MembershipClient.this.acceptGreeting(greeting);
+        public void acceptHello(PeerHello hello) {
+            MembershipClient.this.acceptHello(hello);
         }
 
         @Override

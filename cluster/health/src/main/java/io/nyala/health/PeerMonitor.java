@@ -1,7 +1,7 @@
 package io.nyala.health;
 
-import io.nyala.health.proto.Greeting;
 import io.nyala.health.proto.Member;
+import io.nyala.health.proto.PeerHello;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
@@ -15,21 +15,21 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps connections open to every peer, and knows which peers this worker cannot reach. A peer is greeted when
+ * Keeps connections open to every peer, and knows which peers this worker cannot reach. A peer is sent a PeerHello when
  * it is new and whenever its connection has closed, with backoff, until it answers. An open connection costs no traffic.
- * Confined to the scheduler.
+ * Confined to the control loop.
  */
 final class PeerMonitor {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-    private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(10);
-    private static final int GREETINGS_PER_TICK = 32;
+    private static final Duration HELLO_TIMEOUT = Duration.ofSeconds(10);
+    private static final int HELLOS_PER_TICK = 32;
     private static final int MAX_BACKOFF_TICKS = 20;
 
-    /** The worker on whose behalf the monitor greets. */
+    /** The worker on whose behalf the monitor sends PeerHello messages. */
     interface Owner {
-        Greeting createGreeting(String peerName);
+        PeerHello createHello(String peerName);
 
-        void acceptGreeting(Greeting greeting);
+        void acceptHello(PeerHello hello);
 
         /** Returns whether the health service would announce the return of a dead peer. */
         boolean isServiceConnected();
@@ -40,7 +40,7 @@ final class PeerMonitor {
     private static final class Peer {
         Member member;
         boolean reachable = true;
-        boolean greetingInFlight;
+        boolean helloInFlight;
         int backoffTicks;
         int waitingTicks;
         Registration closeListener = () -> {};
@@ -53,7 +53,7 @@ final class PeerMonitor {
     private final RpcTransport transport;
     private final Owner owner;
     private final Map<String, Peer> peers = new HashMap<>();
-    private final Set<Peer> ungreetedPeers = new LinkedHashSet<>();
+    private final Set<Peer> pendingPeers = new LinkedHashSet<>();
     private boolean tickScheduled;
 
     PeerMonitor(RpcTransport transport, Owner owner) {
@@ -66,9 +66,9 @@ final class PeerMonitor {
         return peer == null || peer.reachable;
     }
 
-    /** Call with each new record of a peer. A new incarnation counts as reachable until a greeting fails. */
+    /** Call with each new record of a peer. A new incarnation counts as reachable until a hello fails. */
     void updatePeer(Member member) {
-        transport.getScheduler().checkInLoop();
+        transport.getControlLoop().checkInLoop();
         Peer peer = peers.get(member.getName());
         if (peer != null && peer.member.getIncarnation() == member.getIncarnation()) {
             peer.member = member;
@@ -79,66 +79,66 @@ final class PeerMonitor {
         }
         if (peer != null) {
             peer.closeListener.close();
-            ungreetedPeers.remove(peer);
+            pendingPeers.remove(peer);
         }
         Peer newPeer = new Peer(member);
         peers.put(member.getName(), newPeer);
         enqueuePeer(newPeer);
     }
 
-    /** Greets every peer again, to tell it the local worker's new record. */
-    void greetAllPeers() {
+    /** Sends a PeerHello to every peer again, to tell it the local worker's new record. */
+    void probeAllPeers() {
         peers.values().forEach(this::enqueuePeer);
     }
 
-    /** Call when the health service is lost: from then on only a greeting tells a worker that it was declared dead. */
-    void greetDeadPeers() {
+    /** Call when the health service is lost: from then on only a hello tells a worker that it was declared dead. */
+    void probeDeadPeers() {
         peers.values().stream().filter(peer -> Members.isDead(peer.member)).forEach(this::enqueuePeer);
     }
 
     private void enqueuePeer(Peer peer) {
-        ungreetedPeers.add(peer);
+        pendingPeers.add(peer);
         scheduleTick();
     }
 
     private void scheduleTick() {
-        if (!tickScheduled && !ungreetedPeers.isEmpty()) {
+        if (!tickScheduled && !pendingPeers.isEmpty()) {
             tickScheduled = true;
-            transport.getScheduler().schedule(TICK_INTERVAL, this::handleTick);
+            transport.getControlLoop().schedule(TICK_INTERVAL, this::handleTick);
         }
     }
 
     private void handleTick() {
         tickScheduled = false;
-        int greetingCount = 0;
-        for (Peer peer : List.copyOf(ungreetedPeers)) {
+        int helloCount = 0;
+        for (Peer peer : List.copyOf(pendingPeers)) {
             if (Members.isDead(peer.member) && owner.isServiceConnected()) {
-                ungreetedPeers.remove(peer);
-            } else if (!peer.greetingInFlight && --peer.waitingTicks < 0 && greetingCount++ < GREETINGS_PER_TICK) {
-                ungreetedPeers.remove(peer);
-                greetPeer(peer);
+                pendingPeers.remove(peer);
+            } else if (!peer.helloInFlight && --peer.waitingTicks < 0 && helloCount++ < HELLOS_PER_TICK) {
+                pendingPeers.remove(peer);
+                sendHello(peer);
             }
         }
         scheduleTick();
     }
 
-    private void greetPeer(Peer peer) {
-        peer.greetingInFlight = true;
+    private void sendHello(Peer peer) {
+        peer.helloInFlight = true;
         peer.closeListener.close();
         Connection connection = transport.getConnection(Members.getAddress(peer.member), Lane.CONTROL);
         connection
                 .request(
-                        HealthMessageTypes.GREETING,
-                        owner.createGreeting(peer.member.getName()),
-                        Greeting.parser(),
-                        GREETING_TIMEOUT)
-                .whenCompleteAsync((answer, _) -> handleAnswer(peer, connection, answer), transport.getScheduler());
+                        HealthMessageTypes.PEER_HELLO,
+                        owner.createHello(peer.member.getName()),
+                        PeerHello.parser(),
+                        HELLO_TIMEOUT)
+                .whenCompleteAsync((answer, _) -> handleAnswer(peer, connection, answer), transport.getControlLoop());
     }
 
-    private void handleAnswer(Peer peer, Connection connection, @Nullable Greeting answer) {
-        peer.greetingInFlight = false;
+    private void handleAnswer(Peer peer, Connection connection, @Nullable PeerHello answer) {
+        peer.helloInFlight = false;
         if (answer != null) {
-            owner.acceptGreeting(answer);
+            owner.acceptHello(answer);
         }
         if (peers.get(peer.member.getName()) != peer) {
             return;
@@ -164,7 +164,7 @@ final class PeerMonitor {
     }
 
     private void setReachable(Peer peer, boolean reachable) {
-        transport.getScheduler().checkInLoop();
+        transport.getControlLoop().checkInLoop();
         if (peer.reachable != reachable) {
             peer.reachable = reachable;
             owner.handleReachabilityChange();

@@ -31,14 +31,14 @@ final class Prober {
     private static CompletableFuture<ProbeResponse> probeTarget(RpcTransport transport, ProbeRequest request) {
         Member target = request.getTarget();
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        long deadlineNanos = transport.getScheduler().getNanos()
+        long deadlineNanos = transport.getControlLoop().getNanos()
                 + timeout.plus(MAX_TIMER_DELAY).toNanos();
         return transport
                 .getConnection(Members.getAddress(target), target.getIncarnation(), Lane.CONTROL)
                 .request(HealthMessageTypes.PING, Unpooled.EMPTY_BUFFER, _ -> true, timeout)
                 .handle((_, error) -> ProbeResponse.newBuilder()
-                        .setResult(
-                                classifyOutcome(error, transport.getScheduler().getNanos() > deadlineNanos))
+                        .setResult(classifyOutcome(
+                                error, transport.getControlLoop().getNanos() > deadlineNanos))
                         .build());
     }
 

@@ -1,15 +1,15 @@
 package io.nyala.health;
 
 import io.netty.buffer.Unpooled;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Pings a peer that a query has found late, and tells the health service if it is silent. Confined to the scheduler. */
+/** Pings a peer that a query has found late, and tells the health service if it is silent. Confined to the control loop. */
 final class SilenceReporter {
     private static final Duration PING_TIMEOUT = Duration.ofMillis(150);
     /** A timeout that is noticed later than this shows a pause of this process, and says nothing about the peer. */
@@ -25,21 +25,21 @@ final class SilenceReporter {
     }
 
     void pingPeer(WorkerInfo peer) {
-        transport.getScheduler().checkInLoop();
+        transport.getControlLoop().checkInLoop();
         if (!pingedNames.add(peer.name())) {
             return;
         }
-        Scheduler scheduler = transport.getScheduler();
-        long deadlineNanos = scheduler.getNanos() + PING_TIMEOUT.toNanos() + MAX_TIMER_DELAY_NANOS;
+        ControlLoop controlLoop = transport.getControlLoop();
+        long deadlineNanos = controlLoop.getNanos() + PING_TIMEOUT.toNanos() + MAX_TIMER_DELAY_NANOS;
         peer.getConnection(transport, Lane.CONTROL)
                 .request(HealthMessageTypes.PING, Unpooled.EMPTY_BUFFER, _ -> true, PING_TIMEOUT)
                 .whenCompleteAsync(
                         (_, error) -> {
                             pingedNames.remove(peer.name());
-                            if (error != null && scheduler.getNanos() - deadlineNanos < 0) {
+                            if (error != null && controlLoop.getNanos() - deadlineNanos < 0) {
                                 reportSender.accept(peer.name());
                             }
                         },
-                        scheduler);
+                        controlLoop);
     }
 }

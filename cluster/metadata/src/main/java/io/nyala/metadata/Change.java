@@ -1,7 +1,19 @@
 package io.nyala.metadata;
 
 import com.google.protobuf.ByteString;
-import io.nyala.vector.DataType;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.file.WriteHorizon;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.relation.KeyCondition;
+import io.nyala.metadata.relation.PartitionSelection;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

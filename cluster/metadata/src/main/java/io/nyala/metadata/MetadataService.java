@@ -1,5 +1,6 @@
 package io.nyala.metadata;
 
+import io.nyala.metadata.file.FileDeletion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

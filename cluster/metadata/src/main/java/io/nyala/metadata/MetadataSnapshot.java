@@ -1,5 +1,17 @@
 package io.nyala.metadata;
 
+import io.nyala.metadata.access.Grant;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.file.ImportedFiles;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.file.WriteHorizon;
+import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableHistory;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.rpc.NodeIdentity;
 import java.util.Collection;
 import java.util.List;

@@ -1,7 +1,8 @@
 package io.nyala.metadata;
 
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.rpc.NodeIdentity;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package io.nyala.metadata;
 
+import io.nyala.metadata.relation.TableMetadata;
+
 /** The table id of a scan. Its upper 32 bits say how many versions before the statement's snapshot it reads. */
 public final class ScanTableIds {
     private ScanTableIds() {}

@@ -1,10 +1,13 @@
 package io.nyala.storage;
 
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.storage.external.ImportOptions;
+import io.nyala.storage.external.ImportResult;
 import io.nyala.storage.external.PartitionPath.ValueParser;
+import io.nyala.storage.external.TreeDescription;
 import io.nyala.storage.local.OpenFile;
 import java.nio.file.Path;
 import java.util.List;

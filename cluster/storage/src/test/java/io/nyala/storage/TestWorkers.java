@@ -7,32 +7,33 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.ColumnMapping;
 import io.nyala.metadata.CommitResult;
-import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
-import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.rpc.NettyTransport;
+import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.Registration;
-import io.nyala.rpc.TransportConfig;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
+import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaServer;
 import io.nyala.storage.transfer.RestoreSource;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +65,7 @@ public final class TestWorkers implements AutoCloseable {
     /** One run of a worker's process. */
     public record Worker(
             NettyTransport transport,
-            Peers peers,
+            ClusterServices services,
             ReplicaDirectory directory,
             SuspectReplicas suspects,
             ReplicaPins pins,
@@ -113,13 +114,13 @@ public final class TestWorkers implements AutoCloseable {
         NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback(name));
         transport.setIncarnation(++lastIncarnation);
         infosByName.put(name, WorkerInfo.createAlive(name, lastIncarnation, transport.getLocalAddress(), name));
-        Peers peers = new Peers(transport, new SharedMembership(name), new SharedMetadata());
+        ClusterServices services = new ClusterServices(transport, new SharedMembership(name), new SharedMetadata());
         ReplicaDirectory directory = callUnchecked(() -> new ReplicaDirectory(root.resolve(name)));
         SuspectReplicas suspects = new SuspectReplicas();
         ReplicaPins pins = new ReplicaPins(getClock());
         ReplicaCopier copier = new ReplicaCopier(
                 new StorageConfig(root, root),
-                peers,
+                services,
                 directory,
                 suspects,
                 pins,
@@ -127,7 +128,7 @@ public final class TestWorkers implements AutoCloseable {
                 executor);
         copier.registerHandler();
         new ReplicaServer(directory, suspects::addFile).registerHandlers(transport, executor);
-        workersByName.put(name, new Worker(transport, peers, directory, suspects, pins, copier));
+        workersByName.put(name, new Worker(transport, services, directory, suspects, pins, copier));
     }
 
     /** Changes the record of a worker in the membership view. */

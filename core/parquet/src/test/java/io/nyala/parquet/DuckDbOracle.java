@@ -2,9 +2,9 @@ package io.nyala.parquet;
 
 import com.google.protobuf.ByteString;
 import io.nyala.parquet.footer.FileColumn;
-import io.nyala.vector.DataType;
-import io.nyala.vector.Interval;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Array;

@@ -12,7 +12,7 @@ import io.nyala.parquet.read.BoundsVerifier;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.parquet.write.PageCompression;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

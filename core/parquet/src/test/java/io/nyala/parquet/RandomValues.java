@@ -1,10 +1,10 @@
 package io.nyala.parquet;
 
 import com.google.protobuf.ByteString;
-import io.nyala.vector.DataType;
-import io.nyala.vector.Interval;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;

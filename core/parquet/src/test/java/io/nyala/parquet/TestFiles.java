@@ -9,7 +9,7 @@ import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.parquet.write.PageCompression;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

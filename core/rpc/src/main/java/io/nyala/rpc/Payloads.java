@@ -45,7 +45,7 @@ public final class Payloads {
         }
     }
 
-    static ByteBuf encodeError(NyalaException error) {
+    public static ByteBuf encodeError(NyalaException error) {
         ErrorResponse.Builder response = ErrorResponse.newBuilder()
                 .setSqlState(error.getSqlState().getCode())
                 .setMessage(error.getMessage())
@@ -54,7 +54,7 @@ public final class Payloads {
         return encode(response.build());
     }
 
-    static NyalaException parseError(ByteBuf payload) {
+    public static NyalaException parseError(ByteBuf payload) {
         ErrorResponse error = parse(ErrorResponse.parser(), payload);
         return new NyalaException(SqlState.fromCode(error.getSqlState()), error.getMessage())
                 .withHint(error.hasHint() ? error.getHint() : null)

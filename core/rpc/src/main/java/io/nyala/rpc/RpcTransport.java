@@ -39,7 +39,7 @@ public interface RpcTransport {
         return getConnection(address, ANY_INCARNATION, lane);
     }
 
-    Scheduler getScheduler();
+    ControlLoop getControlLoop();
 
     /** Returns the bytes received in messages, requests and responses of messageType, with their frame headers. */
     long getReceivedBytes(int messageType);

@@ -3,10 +3,10 @@ package io.nyala.topic;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import io.nyala.topic.proto.TopicAcknowledgement;
 import io.nyala.topic.proto.TopicCursor;
 import io.nyala.topic.proto.TopicUpdate;
@@ -19,9 +19,9 @@ import java.util.Set;
 
 /**
  * Pushes a topic to subscribers and answers fetches. A subscriber is a cursor and a send window, so a frozen one costs
- * one window and delays nobody. Current subscribers are served in slices, between which the scheduler handles other
+ * one window and delays nobody. Current subscribers are served in slices, between which the control loop handles other
  * messages. Subscribers that lag are served after the current ones, from a shared byte budget.
- * State is confined to the scheduler; public methods other than prioritizeSubscriber are thread-safe.
+ * State is confined to the control loop; public methods other than prioritizeSubscriber are thread-safe.
  */
 public final class TopicPublisher {
     static final int WINDOW_BYTES = 256 << 10;
@@ -32,7 +32,7 @@ public final class TopicPublisher {
 
     private final Topic topic;
     private final TopicSource source;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final SequencedMap<Connection, Subscription> subscriptions = new LinkedHashMap<>();
     /** The current subscribers that wait for their slice. */
     private final Set<Subscription> waitingSubscriptions = new LinkedHashSet<>();
@@ -63,7 +63,7 @@ public final class TopicPublisher {
     public TopicPublisher(RpcTransport transport, Topic topic, TopicSource source) {
         this.topic = topic;
         this.source = source;
-        this.scheduler = transport.getScheduler();
+        this.controlLoop = transport.getControlLoop();
         transport.registerHandler(topic.subscribeType, this::handleSubscribe);
         transport.registerHandler(topic.acknowledgeType, this::handleAcknowledgement);
         transport.registerHandler(topic.unsubscribeType, this::handleUnsubscribe);
@@ -72,7 +72,7 @@ public final class TopicPublisher {
 
     /** Call after the source has gained versions. */
     public void publishChanges() {
-        scheduler.execute(() -> {
+        controlLoop.execute(() -> {
             long previousVersion = publishedVersion;
             publishedVersion = source.getLog().getLastVersion();
             int servedCount = 0;
@@ -91,9 +91,9 @@ public final class TopicPublisher {
         });
     }
 
-    /** Moves the subscriber on connection, if any, to the start of the first slice. Call on the scheduler. */
+    /** Moves the subscriber on connection, if any, to the start of the first slice. Call on the control loop. */
     public void prioritizeSubscriber(Connection connection) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         Subscription subscription = subscriptions.get(connection);
         if (subscription != null) {
             subscriptions.putFirst(connection, subscription);
@@ -104,7 +104,7 @@ public final class TopicPublisher {
     public void setAvailable(boolean isAvailable) {
         available = isAvailable;
         if (!isAvailable) {
-            scheduler.execute(() -> {
+            controlLoop.execute(() -> {
                 for (Subscription subscription : List.copyOf(subscriptions.values())) {
                     sendRefusal(subscription.connection, subscription.id);
                     removeSubscription(subscription.connection);
@@ -157,7 +157,7 @@ public final class TopicPublisher {
     }
 
     private void removeSubscription(Connection connection) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         Subscription subscription = subscriptions.remove(connection);
         if (subscription != null) {
             waitingSubscriptions.remove(subscription);
@@ -177,7 +177,7 @@ public final class TopicPublisher {
             laggards.add(subscription);
             if (!catchUpScheduled) {
                 catchUpScheduled = true;
-                scheduler.schedule(CATCH_UP_INTERVAL, this::serveLaggards);
+                controlLoop.schedule(CATCH_UP_INTERVAL, this::serveLaggards);
             }
         }
     }
@@ -192,7 +192,7 @@ public final class TopicPublisher {
     private void scheduleSlice() {
         if (!sliceScheduled && !waitingSubscriptions.isEmpty()) {
             sliceScheduled = true;
-            scheduler.schedule(Duration.ZERO, () -> {
+            controlLoop.schedule(Duration.ZERO, () -> {
                 sliceScheduled = false;
                 waitingSubscriptions.stream()
                         .limit(SLICE_SUBSCRIBER_COUNT)
@@ -214,13 +214,13 @@ public final class TopicPublisher {
         }
         catchUpScheduled = !laggards.isEmpty();
         if (catchUpScheduled) {
-            scheduler.schedule(CATCH_UP_INTERVAL, this::serveLaggards);
+            controlLoop.schedule(CATCH_UP_INTERVAL, this::serveLaggards);
         }
     }
 
     /** Returns the number of bytes sent. */
     private int sendUpdate(Subscription subscription) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         if (!canSend(subscription)) {
             return 0;
         }

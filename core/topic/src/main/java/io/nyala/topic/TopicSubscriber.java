@@ -5,12 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import io.nyala.topic.proto.TopicAcknowledgement;
 import io.nyala.topic.proto.TopicCursor;
 import io.nyala.topic.proto.TopicUpdate;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a sink current from the first publisher that serves it, and applies deltas strictly in order whichever route
  * delivered them: the subscription or a fetch from a peer. Subscription state is confined to the
- * scheduler, and the sink to the apply executor; public methods are thread-safe.
+ * control loop, and the sink to the apply executor; public methods are thread-safe.
  */
 public final class TopicSubscriber implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TopicSubscriber.class);
@@ -40,7 +40,7 @@ public final class TopicSubscriber implements AutoCloseable {
     private final Supplier<List<NodeAddress>> publishers;
     private final TopicSink sink;
     private final Executor applyExecutor;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private @Nullable Subscription subscription;
     private int attemptCount;
     private volatile boolean closed;
@@ -61,7 +61,7 @@ public final class TopicSubscriber implements AutoCloseable {
 
     /**
      * @param publishers the addresses to try in turn; asked again before each attempt
-     * @param applyExecutor runs tasks one at a time in order; it may block, unless it is the scheduler itself
+     * @param applyExecutor runs tasks one at a time in order; it may block, unless it is the control loop itself
      */
     public TopicSubscriber(
             RpcTransport transport,
@@ -74,7 +74,7 @@ public final class TopicSubscriber implements AutoCloseable {
         this.publishers = publishers;
         this.sink = sink;
         this.applyExecutor = applyExecutor;
-        this.scheduler = transport.getScheduler();
+        this.controlLoop = transport.getControlLoop();
     }
 
     public void start() {
@@ -84,7 +84,7 @@ public final class TopicSubscriber implements AutoCloseable {
 
     /** Subscribes again at once, because the publishers or the sink's version have changed by other means. */
     public void resubscribe() {
-        scheduler.execute(() -> {
+        controlLoop.execute(() -> {
             if (subscription != null) {
                 endSubscription(subscription);
             }
@@ -111,7 +111,7 @@ public final class TopicSubscriber implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        scheduler.execute(() -> {
+        controlLoop.execute(() -> {
             if (subscription != null) {
                 endSubscription(subscription);
             }
@@ -128,18 +128,18 @@ public final class TopicSubscriber implements AutoCloseable {
     private void subscribe() {
         if (!closed) {
             CompletableFuture.supplyAsync(this::readCursor, applyExecutor)
-                    .thenAcceptAsync(this::sendSubscribe, scheduler);
+                    .thenAcceptAsync(this::sendSubscribe, controlLoop);
         }
     }
 
     private void sendSubscribe(TopicCursor cursor) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         if (subscription != null) {
             return;
         }
         List<NodeAddress> addresses = publishers.get();
         if (closed || addresses.isEmpty()) {
-            scheduler.schedule(NEXT_ROUND_DELAY, this::subscribe);
+            controlLoop.schedule(NEXT_ROUND_DELAY, this::subscribe);
             return;
         }
         NodeAddress address = addresses.get(attemptCount++ % addresses.size());
@@ -150,11 +150,12 @@ public final class TopicSubscriber implements AutoCloseable {
                 topic.subscribeType,
                 cursor.toBuilder().setSubscriptionId(started.id).build());
         started.registrations.add(connection.watch());
-        started.registrations.add(connection.addCloseListener(_ -> scheduler.execute(() -> endSubscription(started))));
+        started.registrations.add(
+                connection.addCloseListener(_ -> controlLoop.execute(() -> endSubscription(started))));
     }
 
     private void endSubscription(Subscription ended) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         if (subscription != ended) {
             return;
         }
@@ -162,7 +163,7 @@ public final class TopicSubscriber implements AutoCloseable {
         ended.registrations.forEach(Registration::close);
         ended.connection.send(topic.unsubscribeType, Unpooled.EMPTY_BUFFER);
         boolean triedAll = attemptCount % Math.max(1, publishers.get().size()) == 0;
-        scheduler.schedule(triedAll ? NEXT_ROUND_DELAY : NEXT_PUBLISHER_DELAY, this::subscribe);
+        controlLoop.schedule(triedAll ? NEXT_ROUND_DELAY : NEXT_PUBLISHER_DELAY, this::subscribe);
     }
 
     private void handleUpdate(InboundMessage message) {
@@ -186,7 +187,7 @@ public final class TopicSubscriber implements AutoCloseable {
             applyUpdate(update, source.address);
         } catch (RuntimeException e) {
             LOG.warn("Cannot apply an update of topic {} from {}: {}", topic, source.address, e.toString());
-            scheduler.execute(() -> endSubscription(source));
+            controlLoop.execute(() -> endSubscription(source));
             return;
         }
         source.unacknowledgedBytes += update.getSerializedSize();

@@ -1,6 +1,8 @@
 package io.nyala.vector;
 
 import com.google.protobuf.ByteString;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package io.nyala.vector;
 
 import com.google.protobuf.ByteString;
+import io.nyala.vector.type.DataType;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

@@ -1,5 +1,6 @@
 package io.nyala.vector;
 
+import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

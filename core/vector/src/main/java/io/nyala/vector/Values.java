@@ -1,6 +1,7 @@
 package io.nyala.vector;
 
 import com.google.protobuf.ByteString;
+import io.nyala.vector.type.Interval;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.nyala.vector;
 
+import io.nyala.vector.type.DataType;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,6 +2,7 @@ package io.nyala.vector;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,7 @@ public abstract sealed class VectorBuilder
         }
     }
 
-    static int getGrownCapacity(int oldCapacity, long requiredCapacity) {
+    public static int getGrownCapacity(int oldCapacity, long requiredCapacity) {
         int maxCapacity = Integer.MAX_VALUE - 16;
         if (requiredCapacity > maxCapacity) {
             throw new NyalaException(

@@ -1,14 +1,23 @@
 package io.nyala.analyzer;
 
-import static io.nyala.analyzer.Errors.createError;
-import static io.nyala.analyzer.ExpressionBinder.bindExpression;
+import static io.nyala.analyzer.expression.ExpressionBinder.bindExpression;
+import static io.nyala.analyzer.scope.Errors.createError;
 
+import io.nyala.analyzer.expression.AssignmentBinder;
+import io.nyala.analyzer.expression.ExpressionBinder;
+import io.nyala.analyzer.query.QueryAnalyzer;
+import io.nyala.analyzer.query.ValuesAnalyzer;
+import io.nyala.analyzer.scope.Clause;
+import io.nyala.analyzer.scope.Errors;
+import io.nyala.analyzer.scope.Namespace;
+import io.nyala.analyzer.scope.QueryPlan;
+import io.nyala.analyzer.scope.Scope;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Query.ValuesList;
 import io.nyala.parser.ast.SqlExpression;

@@ -2,24 +2,24 @@ package io.nyala.coordinator;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.admission.WorkerMemory;
-import io.nyala.coordinator.attempt.QueryRunner;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
-import io.nyala.coordinator.history.QueryHistory;
-import io.nyala.coordinator.session.Services;
 import io.nyala.coordinator.session.Session;
-import io.nyala.coordinator.setting.RoleSettings;
-import io.nyala.coordinator.spool.SpoolDirectory;
+import io.nyala.coordinator.session.SessionServices;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Role;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.runtime.admission.WorkerMemory;
+import io.nyala.runtime.attempt.QueryRunner;
+import io.nyala.runtime.history.QueryHistory;
+import io.nyala.runtime.setting.RoleSettings;
+import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.storage.FileStore;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ import java.util.Map;
 
 /** Opens the sessions of the clients of one worker. */
 public final class Coordinator implements SessionProvider {
-    private final Services services;
+    private final SessionServices services;
 
     /** Registers the worker's handlers for queries and their history with transport. */
     public Coordinator(
@@ -41,7 +41,7 @@ public final class Coordinator implements SessionProvider {
             Path spoolDirectory,
             long spoolLimitBytes) {
         WorkerMemory memory = WorkerMemory.createQuotas(engine.getMemoryPool());
-        services = new Services(
+        services = new SessionServices(
                 metadata,
                 membership,
                 fileStore,

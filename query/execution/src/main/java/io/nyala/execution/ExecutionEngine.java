@@ -2,7 +2,9 @@ package io.nyala.execution;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.scan.TableAccess;
 import io.nyala.execution.spill.SpillManager;
 import io.nyala.execution.task.TaskScheduler;
 import io.nyala.function.EvaluationContext;

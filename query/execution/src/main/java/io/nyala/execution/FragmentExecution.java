@@ -1,5 +1,6 @@
 package io.nyala.execution;
 
+import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.compile.FragmentEnvironment;
 import io.nyala.execution.compile.PipelineCompiler;
 import io.nyala.execution.compile.SharedResults;
@@ -7,6 +8,7 @@ import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.pipeline.InstanceCounts;
 import io.nyala.execution.pipeline.NodeStatistics;
+import io.nyala.execution.scan.TableAccess;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.function.EvaluationContext;

@@ -1,6 +1,7 @@
 package io.nyala.execution;
 
 import io.nyala.common.Futures;
+import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.write.TableWrites;
@@ -8,9 +9,9 @@ import io.nyala.execution.write.WriteContext;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
-import io.nyala.metadata.FileIds;
-import io.nyala.metadata.NewFile;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;

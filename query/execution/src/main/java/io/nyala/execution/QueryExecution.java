@@ -2,10 +2,12 @@ package io.nyala.execution;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.compile.SharedResults;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.QueryMemory;
+import io.nyala.execution.scan.TableAccess;
 import io.nyala.execution.spill.SpillManager;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** The fragments of one query attempt on this node. The first error stops all of them. */
 final class QueryExecution implements QueryHandle {
-    private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecution.class);
+    private static final Logger LOG = LoggerFactory.getLogger(QueryExecution.class);
 
     private final long startNanos = System.nanoTime();
     private final TaskScheduler.QueryQueue queue;
@@ -119,7 +121,7 @@ final class QueryExecution implements QueryHandle {
     private void reportError(Throwable error) {
         NyalaException exception = NyalaException.from(error);
         if (exception.getSqlState() == SqlState.INTERNAL_ERROR) {
-            LOGGER.error("Internal error in a query fragment", error);
+            LOG.error("Internal error in a query fragment", error);
         }
         cancelQuery(exception);
     }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
-import io.nyala.vector.Interval;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.nyala.function;
 
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** An aggregate bound to its argument types. Every aggregate can be split into partial and final steps. */

@@ -1,8 +1,8 @@
 package io.nyala.function;
 
-import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** A set-returning function bound to its argument types. Confined to one thread at a time. */

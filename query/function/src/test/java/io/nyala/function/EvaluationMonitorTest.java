@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.cast.TypeCoercion;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;

@@ -1,5 +1,6 @@
 package io.nyala.function;
 
+import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.And;

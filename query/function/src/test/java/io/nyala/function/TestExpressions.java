@@ -5,43 +5,47 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.cast.TypeCoercion;
+import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.vector.DataType;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.function.text.TextFormat;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and evaluates expressions in tests. */
-final class TestExpressions {
-    static final EvaluationContext CONTEXT =
+public final class TestExpressions {
+    public static final EvaluationContext CONTEXT =
             new EvaluationContext(ZoneId.of("America/New_York"), 0, 0, SessionFunctions.UNAVAILABLE);
 
     private TestExpressions() {}
 
-    static Literal createNumber(Object value) {
+    public static Literal createNumber(Object value) {
         return TypeCoercion.createNumberLiteral(value.toString());
     }
 
-    static Literal createString(@Nullable String text) {
+    public static Literal createString(@Nullable String text) {
         return new Literal(text, DataType.UNKNOWN);
     }
 
-    static Literal parseLiteral(String text, DataType type) {
+    public static Literal parseLiteral(String text, DataType type) {
         return new Literal(TextFormat.parseValue(type, text, CONTEXT), type);
     }
 
-    static Expression buildOperator(Expression left, String symbol, Expression right) {
+    public static Expression buildOperator(Expression left, String symbol, Expression right) {
         return FunctionRegistry.resolveOperator(symbol, List.of(left, right));
     }
 
-    static Expression buildCall(String name, Expression... arguments) {
+    public static Expression buildCall(String name, Expression... arguments) {
         return FunctionRegistry.resolveCall(name, List.of(arguments));
     }
 
-    static Expression foldConstants(Expression expression) {
+    public static Expression foldConstants(Expression expression) {
         return ConstantFolder.foldConstants(expression, CONTEXT);
     }
 
@@ -51,7 +55,7 @@ final class TestExpressions {
         return builder.build();
     }
 
-    static void assertFails(Runnable action, SqlState expectedState) {
+    public static void assertFails(Runnable action, SqlState expectedState) {
         assertThatThrownBy(action::run)
                 .isInstanceOfSatisfying(
                         NyalaException.class,

@@ -1,7 +1,7 @@
 package io.nyala.optimizer;
 
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
 import java.util.List;
 
 /**

@@ -4,8 +4,8 @@ import static io.nyala.optimizer.PlannerFixture.explainQuery;
 import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileIds;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileIds;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

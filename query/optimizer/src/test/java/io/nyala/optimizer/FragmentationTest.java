@@ -5,13 +5,13 @@ import static io.nyala.optimizer.PlannerFixture.formatPlan;
 import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.analyzer.AnalyzedQuery;
+import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableWrite;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

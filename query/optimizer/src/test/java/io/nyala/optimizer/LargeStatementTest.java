@@ -3,7 +3,7 @@ package io.nyala.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.analyzer.AnalyzedQuery;
+import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationMonitor;

@@ -2,7 +2,7 @@ package io.nyala.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.analyzer.AnalyzedQuery;
+import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;

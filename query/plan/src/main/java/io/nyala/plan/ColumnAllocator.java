@@ -4,7 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationMonitor;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 
 /**
  * Issues the column ids of one statement. Confined to the planning thread. Whatever enlarges a plan allocates columns, so

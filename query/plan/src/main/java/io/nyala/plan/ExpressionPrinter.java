@@ -2,7 +2,7 @@ package io.nyala.plan;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -2,7 +2,7 @@ package io.nyala.plan;
 
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.Iterator;
 import java.util.List;
 

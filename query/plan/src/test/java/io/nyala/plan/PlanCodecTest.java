@@ -46,7 +46,7 @@ import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanNode.WorkTableScan;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;

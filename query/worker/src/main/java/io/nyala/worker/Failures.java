@@ -4,7 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.rpc.ConnectionClosedException;
-import io.nyala.storage.ReplicaFailureException;
+import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.worker.proto.Failure;
 import java.util.Objects;
 import java.util.stream.Stream;

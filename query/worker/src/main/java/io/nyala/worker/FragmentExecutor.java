@@ -1,7 +1,7 @@
 package io.nyala.worker;
 
-import io.nyala.execution.FragmentAssignment;
 import io.nyala.execution.QueryHandle;
+import io.nyala.execution.compile.FragmentAssignment;
 import java.util.List;
 
 /** Runs fragments on this worker. ExecutionEngine does so in the product, and a model in the simulation. */

@@ -30,6 +30,6 @@ public record HostServices(
     }
 
     long getNanos() {
-        return transport.getScheduler().getNanos();
+        return transport.getControlLoop().getNanos();
     }
 }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.function.EvaluationContext;
-import io.nyala.metadata.FileIds;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.plan.Fragment;
 import io.nyala.worker.exchange.Endpoint;
 import io.nyala.worker.exchange.FileTally;

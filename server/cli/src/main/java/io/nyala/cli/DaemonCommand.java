@@ -1,8 +1,8 @@
 package io.nyala.cli;
 
 import io.nyala.daemon.DaemonMain;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Setting;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -37,7 +37,7 @@ final class DaemonCommand implements Callable<Integer> {
                 .type(Path.class)
                 .description("A file of \"key = value\" lines, whose keys are the flags below. Flags take precedence.")
                 .build());
-        for (Setting<?> setting : Setting.getSettings()) {
+        for (DaemonSetting<?> setting : DaemonSetting.getSettings()) {
             if (setting.roles().contains(role)) {
                 OptionSpec.Builder option = OptionSpec.builder("--" + setting.key())
                         .paramLabel(setting.valueLabel())

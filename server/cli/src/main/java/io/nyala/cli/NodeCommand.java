@@ -1,6 +1,7 @@
 package io.nyala.cli;
 
 import io.nyala.cli.cluster.FileHandover;
+import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.sql.Connection;

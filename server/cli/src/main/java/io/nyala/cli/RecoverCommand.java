@@ -3,12 +3,12 @@ package io.nyala.cli;
 import io.nyala.catalog.CatalogRecovery;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NetworkConfig;
 import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.metadata.proto.RecoveryResponse;
-import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.netty.NettyTransport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,10 +47,11 @@ final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(Setting.NAME.key(), "recover"));
+        Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(DaemonSetting.NAME.key(), "recover"));
         try (NettyTransport transport = NettyTransport.start(
                 NetworkConfig.createFrom(settings).transport().withPort(0))) {
-            CatalogRecovery recovery = new CatalogRecovery(transport, settings.getValue(Setting.CATALOG_ADDRESSES));
+            CatalogRecovery recovery =
+                    new CatalogRecovery(transport, settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
             RecoveryResponse response = waitForResponse(
                     recovery,
                     List.of(),

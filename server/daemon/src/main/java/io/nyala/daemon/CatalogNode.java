@@ -1,9 +1,9 @@
 package io.nyala.daemon;
 
-import io.nyala.catalog.CatalogConfig;
 import io.nyala.catalog.CatalogServer;
+import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.coordinator.security.ScramVerifier;
-import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.health.MembershipClient;
@@ -25,27 +25,28 @@ final class CatalogNode implements Node {
     private final MembershipClient membership;
     private final CatalogServer server;
 
-    CatalogNode(NodeContext context) throws IOException {
+    CatalogNode(DaemonContext context) throws IOException {
         Settings settings = context.settings;
         transport = context.transport;
         Path dataDirectory = context.openDataDirectory();
         RestoreSource.serveSource(dataDirectory, transport);
         Path catalogDirectory = dataDirectory.resolve(CatalogServer.DIRECTORY_NAME);
         membership = context.startMembership(
-                MembershipConfig.forObserver(settings.getValue(Setting.HEALTH_ADDRESS)), dataDirectory);
-        if (settings.getValue(Setting.BOOTSTRAP)) {
-            String password = settings.readSecretFile(Setting.ADMIN_PASSWORD_FILE);
+                MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)), dataDirectory);
+        if (settings.getValue(DaemonSetting.BOOTSTRAP)) {
+            String password = settings.readSecretFile(DaemonSetting.ADMIN_PASSWORD_FILE);
             CatalogServer.bootstrapStorage(
                     catalogDirectory,
                     ADMIN_NAME,
                     ScramVerifier.fromPassword(password).toString());
         }
-        CatalogConfig defaults = new CatalogConfig(catalogDirectory, settings.getValue(Setting.CATALOG_ADDRESSES));
+        CatalogConfig defaults =
+                new CatalogConfig(catalogDirectory, settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
         CatalogConfig config = new CatalogConfig(
                 catalogDirectory,
                 defaults.replicaAddresses(),
-                settings.getValue(Setting.DELETION_GRACE_PERIOD),
-                settings.getValue(Setting.WRITE_TIMEOUT),
+                settings.getValue(DaemonSetting.DELETION_GRACE_PERIOD),
+                settings.getValue(DaemonSetting.WRITE_TIMEOUT),
                 defaults.snapshotEntryCount());
         server = context.addResource(CatalogServer.start(config, transport));
     }

@@ -8,8 +8,8 @@ import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.daemon.web.ClusterOverview;
 import io.nyala.daemon.web.WebFrontend;
 import io.nyala.metadata.proto.RecoveryStatus;
-import io.nyala.rpc.TlsConfig;
-import io.nyala.rpc.TransportConfig;
+import io.nyala.rpc.config.TlsConfig;
+import io.nyala.rpc.config.TransportConfig;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,13 +22,13 @@ import org.slf4j.LoggerFactory;
 public final class Daemon implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Daemon.class);
 
-    private final NodeContext context;
+    private final DaemonContext context;
     private volatile @Nullable Node node;
     private volatile boolean draining;
 
     /** Opens the node's port for peers and its HTTP port. */
     public Daemon(Settings settings) {
-        context = new NodeContext(settings);
+        context = new DaemonContext(settings);
         context.httpServer.addRoute("GET", "/health", _ -> getHealthResponse());
         context.httpServer.addRoute("GET", "/metrics", _ -> getMetricsResponse());
         TransportConfig transportConfig = context.network.transport();

@@ -2,8 +2,8 @@ package io.nyala.daemon;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,8 +37,8 @@ public final class DaemonMain {
                                 Math.max(MIN_CARRIER_COUNT, Runtime.getRuntime().availableProcessors())));
         try {
             Settings settings = Settings.load(role, configFile, flags);
-            configureLogging(settings.getValue(Setting.LOG_LEVEL));
-            settings.findValue(Setting.PARENT_PID).ifPresent(DaemonMain::haltAfterProcess);
+            configureLogging(settings.getValue(DaemonSetting.LOG_LEVEL));
+            settings.findValue(DaemonSetting.PARENT_PID).ifPresent(DaemonMain::haltAfterProcess);
             Daemon daemon = new Daemon(settings);
             Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "shutdown"));
             daemon.start();

@@ -1,6 +1,6 @@
 package io.nyala.daemon;
 
-import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.health.FailureDetectorConfig;
 import io.nyala.health.HealthServer;
 import io.nyala.health.MembershipView;
@@ -10,9 +10,10 @@ import java.security.SecureRandom;
 final class HealthNode implements Node {
     private final HealthServer server;
 
-    HealthNode(NodeContext context) {
+    HealthNode(DaemonContext context) {
         FailureDetectorConfig config = FailureDetectorConfig.DEFAULT.withTimeouts(
-                context.settings.getValue(Setting.SUSPECT_TIMEOUT), context.settings.getValue(Setting.PROBE_TIMEOUT));
+                context.settings.getValue(DaemonSetting.SUSPECT_TIMEOUT),
+                context.settings.getValue(DaemonSetting.PROBE_TIMEOUT));
         server = context.addResource(new HealthServer(context.transport, config, new SecureRandom()));
     }
 

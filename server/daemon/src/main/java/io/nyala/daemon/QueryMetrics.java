@@ -1,7 +1,7 @@
 package io.nyala.daemon;
 
-import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.daemon.web.LatencyHistory;
+import io.nyala.runtime.proto.QueryInfo;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.time.InstantSource;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,6 +1,6 @@
 package io.nyala.daemon;
 
-import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.runtime.proto.QueryInfo;
 import java.time.Duration;
 import java.util.Set;
 import org.slf4j.Logger;

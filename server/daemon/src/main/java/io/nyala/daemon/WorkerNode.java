@@ -4,7 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
 import io.nyala.coordinator.security.Authenticator;
-import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.daemon.warmup.CompilerPriority;
@@ -30,10 +30,10 @@ import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.pgwire.PgServer;
 import io.nyala.pgwire.PgServerConfig;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.TlsConfig;
-import io.nyala.rpc.TransportConfig;
-import io.nyala.storage.StorageConfig;
-import io.nyala.storage.StorageService;
+import io.nyala.rpc.config.TlsConfig;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.service.StorageService;
 import io.nyala.topic.Topic;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -59,7 +59,7 @@ final class WorkerNode implements Node {
     private static final Duration CACHE_CHARGE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration WAIT_NOTICE_INTERVAL = Duration.ofSeconds(10);
 
-    private final NodeContext context;
+    private final DaemonContext context;
     private final MembershipClient membership;
     private final WorkerMetadataService metadata;
     private final ExecutionEngine engine;
@@ -71,18 +71,19 @@ final class WorkerNode implements Node {
     private volatile Instant metadataAppliedAt = Instant.EPOCH;
     private volatile @Nullable PgServer sqlServer;
 
-    WorkerNode(NodeContext context) throws IOException {
+    WorkerNode(DaemonContext context) throws IOException {
         this.context = context;
         Settings settings = context.settings;
         RpcTransport transport = context.transport;
         Path dataDirectory = context.openDataDirectory();
-        String rack = settings.findValue(Setting.RACK)
+        String rack = settings.findValue(DaemonSetting.RACK)
                 .orElse(transport.getLocalAddress().host());
         membership = context.startMembership(
-                MembershipConfig.forWorker(settings.getValue(Setting.HEALTH_ADDRESS), rack), dataDirectory);
+                MembershipConfig.forWorker(settings.getValue(DaemonSetting.HEALTH_ADDRESS), rack), dataDirectory);
         membership.setCalibrationSupplier(new ProcessorMeter()::measureMicros);
         metadata = context.addResource(WorkerMetadataService.start(
-                new MetadataConfig(dataDirectory.resolve("metadata"), settings.getValue(Setting.CATALOG_ADDRESSES)),
+                new MetadataConfig(
+                        dataDirectory.resolve("metadata"), settings.getValue(DaemonSetting.CATALOG_ADDRESSES)),
                 transport,
                 membership));
         storage = context.addResource(StorageService.start(
@@ -90,7 +91,7 @@ final class WorkerNode implements Node {
                 transport,
                 membership,
                 metadata,
-                settings.getValue(Setting.CATALOG_ADDRESSES)));
+                settings.getValue(DaemonSetting.CATALOG_ADDRESSES)));
         ExecutionConfig executionConfig = createExecutionConfig(settings);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
         storage.startCompaction(new LocalWriteRunner(engine));
@@ -102,14 +103,14 @@ final class WorkerNode implements Node {
                 engine,
                 executionConfig,
                 dataDirectory.resolve("spool"),
-                settings.findValue(Setting.SPOOL_LIMIT)
+                settings.findValue(DaemonSetting.SPOOL_LIMIT)
                         .orElse(Files.getFileStore(dataDirectory).getUsableSpace() / 4));
         QuotaCharge cacheCharge = new QuotaCharge(coordinator.getMemory().caches());
         context.addResource(transport
-                .getScheduler()
+                .getControlLoop()
                 .scheduleRepeating(
                         CACHE_CHARGE_INTERVAL, () -> cacheCharge.setBytes(storage.getCachedMetadataBytes())));
-        StatementLog statementLog = new StatementLog(settings.getValue(Setting.SLOW_STATEMENT_THRESHOLD));
+        StatementLog statementLog = new StatementLog(settings.getValue(DaemonSetting.SLOW_STATEMENT_THRESHOLD));
         coordinator.getQueryHistory().setCompletionListener(query -> {
             queryMetrics.recordQuery(query);
             statementLog.logStatement(query);
@@ -132,11 +133,11 @@ final class WorkerNode implements Node {
         if (CompilerPriority.IS_ENABLED) {
             context.addResource(CompilerPriority.startLowering(coordinator.getQueryRunner()::isWarm));
         }
-        if (settings.getValue(Setting.WARM_UP_ROUNDS) > 0) {
+        if (settings.getValue(DaemonSetting.WARM_UP_ROUNDS) > 0) {
             context.addResource(WarmUp.startRounds(
-                    settings.getValue(Setting.DATA_DIRECTORY).resolve("warm-up"),
-                    settings.getValue(Setting.WARM_UP_ROUNDS),
-                    settings.getValue(Setting.WARM_UP_TIMEOUT),
+                    settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("warm-up"),
+                    settings.getValue(DaemonSetting.WARM_UP_ROUNDS),
+                    settings.getValue(DaemonSetting.WARM_UP_TIMEOUT),
                     () -> coordinator.getQueryRunner().getReceivedStartCount() > 0
                             || coordinator.getQueryHistory().getRunningQueryCount() > 0));
         }
@@ -147,16 +148,16 @@ final class WorkerNode implements Node {
             }
             LOG.warn(
                     "Waiting for the first metadata from the catalog at {}",
-                    context.settings.getValue(Setting.CATALOG_ADDRESSES));
+                    context.settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
         }
         TransportConfig network = context.network.transport();
         TlsConfig tls = network.tls();
         InetSocketAddress address =
-                new InetSocketAddress(network.bindHost(), context.settings.getValue(Setting.SQL_PORT));
+                new InetSocketAddress(network.bindHost(), context.settings.getValue(DaemonSetting.SQL_PORT));
         PgServerConfig config = new PgServerConfig(
                 address,
                 tls == null ? null : tls.createJdkServerContext(),
-                context.settings.getValue(Setting.MAX_CONNECTIONS),
+                context.settings.getValue(DaemonSetting.MAX_CONNECTIONS),
                 coordinator.getMemory().messages());
         try {
             sqlServer = context.addResource(PgServer.start(config, authenticator, coordinator));
@@ -231,7 +232,7 @@ final class WorkerNode implements Node {
         if (server == null) {
             return;
         }
-        Duration timeout = context.settings.getValue(Setting.DRAIN_TIMEOUT);
+        Duration timeout = context.settings.getValue(DaemonSetting.DRAIN_TIMEOUT);
         long startNanos = System.nanoTime();
         membership.startDraining();
         server.drainConnections(timeout);
@@ -260,22 +261,22 @@ final class WorkerNode implements Node {
     private static StorageConfig createStorageConfig(Settings settings, Path dataDirectory) {
         StorageConfig defaults = new StorageConfig(
                 dataDirectory.resolve("files"),
-                settings.findValue(Setting.IMPORT_DIRECTORY).orElse(dataDirectory.resolve("import")));
+                settings.findValue(DaemonSetting.IMPORT_DIRECTORY).orElse(dataDirectory.resolve("import")));
         return new StorageConfig(
                 defaults.dataDirectory(),
                 defaults.importDirectory(),
-                settings.getValue(Setting.FILE_CACHE_SIZE),
-                settings.getValue(Setting.DISK_RESERVE),
-                settings.getValue(Setting.REPAIR_DELAY),
-                settings.getValue(Setting.REPAIR_RATE),
+                settings.getValue(DaemonSetting.FILE_CACHE_SIZE),
+                settings.getValue(DaemonSetting.DISK_RESERVE),
+                settings.getValue(DaemonSetting.REPAIR_DELAY),
+                settings.getValue(DaemonSetting.REPAIR_RATE),
                 defaults.scrubBytesPerSecond(),
-                settings.getValue(Setting.SCRUB_INTERVAL),
-                settings.getValue(Setting.COMPACTION_DELAY));
+                settings.getValue(DaemonSetting.SCRUB_INTERVAL),
+                settings.getValue(DaemonSetting.COMPACTION_DELAY));
     }
 
     private static ExecutionConfig createExecutionConfig(Settings settings) {
         ExecutionConfig defaults = ExecutionConfig.createDefault();
-        long memoryBytes = settings.findValue(Setting.QUERY_MEMORY).orElse(defaults.memoryLimitBytes());
+        long memoryBytes = settings.findValue(DaemonSetting.QUERY_MEMORY).orElse(defaults.memoryLimitBytes());
         if (memoryBytes > Runtime.getRuntime().maxMemory() / 10 * 8) {
             throw new NyalaException(
                     SqlState.CONFIG_FILE_ERROR,
@@ -284,22 +285,22 @@ final class WorkerNode implements Node {
         }
         double queryFraction = (double) defaults.queryMemoryLimitBytes() / defaults.memoryLimitBytes();
         return new ExecutionConfig(
-                settings.findValue(Setting.QUERY_THREADS).orElse(defaults.threadCount()),
+                settings.findValue(DaemonSetting.QUERY_THREADS).orElse(defaults.threadCount()),
                 memoryBytes,
                 (long) (memoryBytes * queryFraction),
                 createSpillConfig(settings));
     }
 
     private static SpillConfig createSpillConfig(Settings settings) {
-        Path directory = settings.findValue(Setting.SPILL_DIRECTORY)
-                .orElse(settings.getValue(Setting.DATA_DIRECTORY).resolve("spill"));
+        Path directory = settings.findValue(DaemonSetting.SPILL_DIRECTORY)
+                .orElse(settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("spill"));
         try {
             long freeBytes =
                     Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
             return new SpillConfig(
                     directory,
-                    settings.findValue(Setting.SPILL_LIMIT).orElse(freeBytes / 2),
-                    settings.findValue(Setting.SPILL_THRESHOLD).orElse(SpillConfig.NO_THRESHOLD));
+                    settings.findValue(DaemonSetting.SPILL_LIMIT).orElse(freeBytes / 2),
+                    settings.findValue(DaemonSetting.SPILL_THRESHOLD).orElse(SpillConfig.NO_THRESHOLD));
         } catch (IOException e) {
             throw new NyalaException(
                     SqlState.CONFIG_FILE_ERROR, "cannot use spill-directory " + directory + ": " + e, e);

@@ -2,7 +2,7 @@ package io.nyala.pgwire;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.format.Utf8;
+import io.nyala.coordinator.format.Utf8Validator;
 import java.nio.ByteBuffer;
 
 /** A message from the client, with a read position in its body. Reading past the end is a protocol violation. */
@@ -47,7 +47,7 @@ final class FrontendMessage {
         }
         checkRemaining(end - start + 1);
         body.position(end + 1);
-        return Utf8.decodeText(body.array(), start, end - start);
+        return Utf8Validator.decodeText(body.array(), start, end - start);
     }
 
     ByteBuffer readBytes(int byteCount) {

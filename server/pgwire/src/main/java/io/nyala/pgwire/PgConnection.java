@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /** The life of one client connection, from its first byte until its session is closed. */
 final class PgConnection {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PgConnection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PgConnection.class);
     private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
@@ -84,7 +84,7 @@ final class PgConnection {
                 sendCloseNotify(request.socket());
             }
         } catch (IOException | NyalaException e) {
-            LOGGER.debug("Connection from {} ended: {}", plainSocket.getRemoteSocketAddress(), e.toString());
+            LOG.debug("Connection from {} ended: {}", plainSocket.getRemoteSocketAddress(), e.toString());
         } finally {
             authentication.complete(false);
             closeSocket();
@@ -111,7 +111,7 @@ final class PgConnection {
         try {
             plainSocket.close();
         } catch (IOException e) {
-            LOGGER.debug("Cannot close the connection from {}", plainSocket.getRemoteSocketAddress(), e);
+            LOG.debug("Cannot close the connection from {}", plainSocket.getRemoteSocketAddress(), e);
         }
     }
 

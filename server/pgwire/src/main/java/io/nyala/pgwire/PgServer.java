@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * platform threads, which wake at a fraction of the cost; see journal/client-paths.md.
  */
 public final class PgServer implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PgServer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
     private static final int ACCEPT_BACKLOG = 1024;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -101,7 +101,7 @@ public final class PgServer implements AutoCloseable {
                 Thread.ofVirtual().name("pgwire-session").start(connection::serveClient);
             } catch (IOException e) {
                 if (!serverSocket.isClosed()) {
-                    LOGGER.warn("Cannot accept a client connection: {}", e.toString());
+                    LOG.warn("Cannot accept a client connection: {}", e.toString());
                     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
                 }
             }

@@ -5,12 +5,12 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.coordinator.client.ResultFormats;
 import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.format.PgTypes;
+import io.nyala.coordinator.format.ResultFormats;
 import io.nyala.coordinator.format.RowEncoder;
 import io.nyala.coordinator.format.ValueFormat;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /** Handles the messages of the simple and the extended query protocol for one session. */
 final class QueryProtocol {
-    private static final Logger LOGGER = LoggerFactory.getLogger(QueryProtocol.class);
+    private static final Logger LOG = LoggerFactory.getLogger(QueryProtocol.class);
     private static final String MESSAGE_TYPES = "QPBDECHSFdcf";
 
     private final ClientSession session;
@@ -41,7 +41,7 @@ final class QueryProtocol {
     static NyalaException toClientError(Throwable error) {
         NyalaException exception = NyalaException.from(error);
         if (exception.getSqlState() == SqlState.INTERNAL_ERROR) {
-            LOGGER.error("A statement failed with an internal error", error);
+            LOG.error("A statement failed with an internal error", error);
         }
         return exception;
     }

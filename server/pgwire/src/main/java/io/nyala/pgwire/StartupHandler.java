@@ -8,7 +8,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.ScramVerifier;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Role;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.NoSuchAlgorithmException;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class StartupHandler {
     static final int PROTOCOL_VERSION = 3 << 16;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(StartupHandler.class);
+    private static final Logger LOG = LoggerFactory.getLogger(StartupHandler.class);
     private static final int CANCEL_REQUEST = 80877102;
     private static final int SSL_REQUEST = 80877103;
     private static final int GSS_ENCRYPTION_REQUEST = 80877104;
@@ -144,7 +144,7 @@ final class StartupHandler {
         Optional<Role> role = authenticator.finishLogin(userName, clientHost, verifier, serverFinal.isPresent());
         if (role.isEmpty()) {
             // The name is not logged: users sometimes type their password as the name.
-            LOGGER.info("Password authentication failed for a client at {}", socket.getRemoteSocketAddress());
+            LOG.info("Password authentication failed for a client at {}", socket.getRemoteSocketAddress());
             throw new NyalaException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\"");
         }

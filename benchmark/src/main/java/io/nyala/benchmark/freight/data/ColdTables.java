@@ -1,6 +1,6 @@
 package io.nyala.benchmark.freight.data;
 
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;

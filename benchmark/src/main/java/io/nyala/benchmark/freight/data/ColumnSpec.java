@@ -1,9 +1,9 @@
 package io.nyala.benchmark.freight.data;
 
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVectorBuilder;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;

@@ -1,6 +1,6 @@
 package io.nyala.benchmark.freight.data;
 
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** Customers, lanes, carriers and depots. The row key is the id. Label lists are in sort order. */

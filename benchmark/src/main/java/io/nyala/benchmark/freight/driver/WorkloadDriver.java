@@ -1,6 +1,6 @@
 package io.nyala.benchmark.freight.driver;
 
-import io.nyala.benchmark.BenchmarkCluster;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
 import io.nyala.benchmark.freight.driver.SessionPool.Session;

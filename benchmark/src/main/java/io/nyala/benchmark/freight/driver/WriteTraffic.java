@@ -1,6 +1,6 @@
 package io.nyala.benchmark.freight.driver;
 
-import io.nyala.benchmark.BenchmarkCluster;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.benchmark.freight.data.ColumnSpec;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.data.LiveShipments;
@@ -9,7 +9,7 @@ import io.nyala.benchmark.freight.data.TableSpec;
 import io.nyala.benchmark.freight.driver.RunRecord.WriteOutcome;
 import io.nyala.common.SqlState;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;

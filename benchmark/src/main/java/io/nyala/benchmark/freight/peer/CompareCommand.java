@@ -1,7 +1,7 @@
 package io.nyala.benchmark.freight.peer;
 
-import io.nyala.benchmark.BenchmarkCluster;
-import io.nyala.benchmark.freight.DataOptions;
+import io.nyala.benchmark.cluster.BenchmarkCluster;
+import io.nyala.benchmark.freight.data.DataOptions;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;

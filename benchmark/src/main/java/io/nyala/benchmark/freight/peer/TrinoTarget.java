@@ -4,7 +4,7 @@ import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.data.TableSpec;
 import io.nyala.benchmark.freight.driver.AnswerChecker;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

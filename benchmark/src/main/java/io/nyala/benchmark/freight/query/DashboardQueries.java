@@ -131,7 +131,7 @@ record DashboardQueries(FreightData data, Literals literals) {
         return FreightQuery.of(
                 "region_delays",
                 sql,
-                () -> new Aggregation(visitor -> events.scanDays(days.first(), days.last(), visitor))
+                () -> new ReferenceAggregation(visitor -> events.scanDays(days.first(), days.last(), visitor))
                         .filterRows(id -> events.getEventType(id) == eventType)
                         .groupBy(id -> data.dimensions.getDepotRegion(events.getDepotId(id)))
                         .groupBy(id -> events.getMinuteOfDay(id) / 60)
@@ -142,12 +142,12 @@ record DashboardQueries(FreightData data, Literals literals) {
     }
 
     private FreightQuery createShipmentQuery(
-            String templateName, String sql, Days days, Function<Aggregation, List<String>> computation) {
+            String templateName, String sql, Days days, Function<ReferenceAggregation, List<String>> computation) {
         return new FreightQuery(
                 templateName,
                 sql,
                 days.isLive() ? LiveTable.SHIPMENTS : LiveTable.NONE,
-                writeCount -> computation.apply(new Aggregation(
+                writeCount -> computation.apply(new ReferenceAggregation(
                         visitor -> LiveShipments.scanDays(data, days.first(), days.last(), writeCount, visitor))));
     }
 }

@@ -8,8 +8,8 @@ import java.util.function.LongUnaryOperator;
 /** The shipments of some days joined with their events. As text, it is the FROM and the start of the WHERE clause. */
 record EventJoin(FreightData data, Days days) {
     /** The row keys are event ids. */
-    Aggregation scanRows() {
-        return new Aggregation(visitor -> data.events.scanDays(days.first(), days.last() + 1, id -> {
+    ReferenceAggregation scanRows() {
+        return new ReferenceAggregation(visitor -> data.events.scanDays(days.first(), days.last() + 1, id -> {
             if (days.containsDay(Shipments.getDay(data.events.getShipmentId(id)))) {
                 visitor.accept(id);
             }

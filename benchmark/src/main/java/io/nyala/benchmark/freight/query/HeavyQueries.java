@@ -115,7 +115,7 @@ record HeavyQueries(FreightData data, Literals literals) {
         return FreightQuery.of(
                 "operator_delays",
                 sql,
-                () -> new Aggregation(visitor -> events.scanDays(days.first(), days.last(), visitor))
+                () -> new ReferenceAggregation(visitor -> events.scanDays(days.first(), days.last(), visitor))
                         .filterRows(id -> events.getDelayMinutes(id) > delay)
                         .groupBy(events::getOperatorId)
                         .groupBy(events::getEventType)
@@ -125,7 +125,7 @@ record HeavyQueries(FreightData data, Literals literals) {
                         .formatRows(INTEGER, Format.ofLabel(ShipmentEvents.EVENT_TYPES), INTEGER));
     }
 
-    private Aggregation scanShipments(Days days) {
-        return new Aggregation(visitor -> data.shipments.scanDays(days.first(), days.last(), visitor));
+    private ReferenceAggregation scanShipments(Days days) {
+        return new ReferenceAggregation(visitor -> data.shipments.scanDays(days.first(), days.last(), visitor));
     }
 }

@@ -132,7 +132,7 @@ record LookupQueries(FreightData data, Literals literals) {
         return FreightQuery.of(
                 "shipment_details",
                 sql,
-                () -> new Aggregation(LongStream.of(shipmentId)::forEach)
+                () -> new ReferenceAggregation(LongStream.of(shipmentId)::forEach)
                         .groupBy(shipments::getCustomerId)
                         .addMaximum(shipments::getStatus)
                         .addMaximum(shipments::getWeight)
@@ -149,7 +149,7 @@ record LookupQueries(FreightData data, Literals literals) {
         return FreightQuery.of(
                 "customer_details",
                 sql,
-                () -> new Aggregation(LongStream.of(customerId)::forEach)
+                () -> new ReferenceAggregation(LongStream.of(customerId)::forEach)
                         .groupBy(id -> id)
                         .addMaximum(dimensions::getCustomerSegment)
                         .addMaximum(dimensions::getCreditLimit)
@@ -212,7 +212,7 @@ record LookupQueries(FreightData data, Literals literals) {
     }
 
     /** @param source the table name and a WHERE clause on its partitions */
-    private record Ledger(String source, Supplier<Aggregation> scan) {}
+    private record Ledger(String source, Supplier<ReferenceAggregation> scan) {}
 
     private Ledger drawLedger(int partitionCount) {
         int tableIndex = literals.drawZipf(data.coldTables.getTableCount());
@@ -224,12 +224,12 @@ record LookupQueries(FreightData data, Literals literals) {
                                 ColdTables.getTableName(tableIndex),
                                 ColdTables.getDate(lastIndex),
                                 ColdTables.getDate(firstIndex)),
-                () -> new Aggregation(
+                () -> new ReferenceAggregation(
                         visitor -> data.coldTables.scanPartitions(tableIndex, firstIndex, lastIndex, visitor)));
     }
 
-    private Aggregation scanReadings(Days days, int gatewayId, int loadedCount) {
-        return new Aggregation(visitor ->
+    private ReferenceAggregation scanReadings(Days days, int gatewayId, int loadedCount) {
+        return new ReferenceAggregation(visitor ->
                 data.readings.scanPartitions(days.first(), days.last(), gatewayId, gatewayId, loadedCount, visitor));
     }
 }

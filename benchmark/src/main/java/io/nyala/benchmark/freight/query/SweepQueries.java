@@ -126,8 +126,8 @@ record SweepQueries(FreightData data, Literals literals) {
         return literals.drawDays(data.readings.dayCount / 10);
     }
 
-    private Aggregation scanReadings(Days days, int loadedCount) {
-        return new Aggregation(visitor ->
+    private ReferenceAggregation scanReadings(Days days, int loadedCount) {
+        return new ReferenceAggregation(visitor ->
                 data.readings.scanPartitions(days.first(), days.last(), 0, Integer.MAX_VALUE, loadedCount, visitor));
     }
 }

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /** Adapts a CatalogStore to Ratis. Snapshots are written in the background, so that they delay no commit. */
 final class CatalogStateMachine extends BaseStateMachine {
-    private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStateMachine.class);
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogStateMachine.class);
 
     private final CatalogStore store;
     private final SnapshotPolicy policy;
@@ -191,7 +191,7 @@ final class CatalogStateMachine extends BaseStateMachine {
                                 new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())), position));
                         policy.recordSnapshotEnd(Files.size(file), System.nanoTime() - startNanos);
                     } catch (IOException | RuntimeException e) {
-                        LOGGER.error("Cannot write the catalog snapshot {}, so the log is not compacted", file, e);
+                        LOG.error("Cannot write the catalog snapshot {}, so the log is not compacted", file, e);
                     }
                 },
                 backgroundExecutor);

@@ -2,9 +2,9 @@ package io.nyala.catalog.raft;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.nyala.catalog.CatalogConfig;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.proto.ReplicaStatus;
+import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.service.ReplicatedLog;
 import io.nyala.catalog.state.CatalogStore;

@@ -2,8 +2,8 @@ package io.nyala.catalog.raft;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.catalog.proto.ReplicaStatus;
-import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.format.FeatureLevel;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

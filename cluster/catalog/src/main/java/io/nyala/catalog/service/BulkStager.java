@@ -2,10 +2,10 @@ package io.nyala.catalog.service;
 
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.NewFile;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.proto.BlobRequest;
 import io.nyala.metadata.proto.BlobResponse;
 import io.nyala.metadata.proto.CommitRequest;
@@ -16,8 +16,8 @@ import io.nyala.metadata.state.ChangeReader;
 import io.nyala.metadata.state.Delta;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.NodeAddress;
-import io.nyala.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -38,13 +38,13 @@ final class BulkStager {
     private final CatalogRuntime runtime;
     private final WorkerRegistry workers;
     private final BlobServer blobServer;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
 
     BulkStager(CatalogRuntime runtime, WorkerRegistry workers, BlobServer blobServer) {
         this.runtime = runtime;
         this.workers = workers;
         this.blobServer = blobServer;
-        this.scheduler = runtime.transport().getScheduler();
+        this.controlLoop = runtime.transport().getControlLoop();
     }
 
     /** Never fails: an invalid request is rejected by its commit. */
@@ -56,7 +56,7 @@ final class BulkStager {
                         () -> ChangeReader.decodeChanges(request.getChanges()), runtime.backgroundExecutor())
                 .thenCompose(changes -> registerReplicaSets(changes)
                         .thenApplyAsync(_ -> buildManifests(changes), runtime.backgroundExecutor()))
-                .thenComposeAsync(blobIds -> new Distribution(blobIds).start(), scheduler)
+                .thenComposeAsync(blobIds -> new Distribution(blobIds).start(), controlLoop)
                 .exceptionally(_ -> null);
     }
 
@@ -89,7 +89,7 @@ final class BulkStager {
         return manifests.stream().map(Blob::getId).toList();
     }
 
-    /** Confined to the scheduler. */
+    /** Confined to the control loop. */
     private final class Distribution {
         private final List<BlobId> blobIds;
         private final Queue<WorkerRegistry.Worker> pendingWorkers = new ArrayDeque<>();
@@ -106,7 +106,7 @@ final class BulkStager {
         }
 
         CompletableFuture<Void> start() {
-            scheduler.schedule(DISTRIBUTION_TIMEOUT, () -> finished.complete(null));
+            controlLoop.schedule(DISTRIBUTION_TIMEOUT, () -> finished.complete(null));
             addSource(runtime.transport().getLocalAddress());
             return finished;
         }
@@ -118,7 +118,7 @@ final class BulkStager {
         }
 
         private void startTransfer(NodeAddress source) {
-            scheduler.checkInLoop();
+            controlLoop.checkInLoop();
             WorkerRegistry.Worker worker = pendingWorkers.poll();
             if (worker == null) {
                 if (runningCount == 0) {
@@ -143,7 +143,7 @@ final class BulkStager {
                                                 ? source
                                                 : runtime.transport().getLocalAddress());
                             },
-                            scheduler);
+                            controlLoop);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import io.nyala.catalog.CatalogConfig;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -13,10 +12,10 @@ import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import io.nyala.topic.Topic;
 import io.nyala.topic.TopicPublisher;
 import java.util.List;
@@ -28,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Handles the workers' messages to a catalog replica. It follows, verifies or serves, and announces each transition to
- * every connected worker. State is confined to the scheduler.
+ * every connected worker. State is confined to the control loop.
  */
 public final class CatalogService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
@@ -38,7 +37,7 @@ public final class CatalogService implements AutoCloseable {
 
     private final CatalogConfig config;
     private final CatalogRuntime runtime;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final WorkerRegistry workers = new WorkerRegistry();
     private final TopicPublisher publisher;
     private final BlobServer blobServer;
@@ -54,7 +53,7 @@ public final class CatalogService implements AutoCloseable {
         this.config = config;
         this.runtime = runtime;
         RpcTransport transport = runtime.transport();
-        scheduler = transport.getScheduler();
+        controlLoop = transport.getControlLoop();
         publisher = new TopicPublisher(transport, Topic.METADATA, runtime.store());
         publisher.setAvailable(false);
         blobServer = new BlobServer(transport, runtime.store()::getState, runtime.backgroundExecutor());
@@ -69,10 +68,10 @@ public final class CatalogService implements AutoCloseable {
         transport.registerHandler(MetadataMessages.READ_POSITION, this::handleRead);
         transport.registerHandler(MetadataMessages.COMMIT, message -> {
             CommitRequest request = message.parsePayload(CommitRequest.parser());
-            scheduler.execute(() -> handleCommit(message, request));
+            controlLoop.execute(() -> handleCommit(message, request));
         });
         transport.registerHandler(MetadataMessages.RECOVER, this::handleRecoveryRequest);
-        tickTimer = scheduler.scheduleRepeating(WorkerRegistry.TICK_INTERVAL, this::handleTick);
+        tickTimer = controlLoop.scheduleRepeating(WorkerRegistry.TICK_INTERVAL, this::handleTick);
     }
 
     public boolean isServing() {
@@ -97,7 +96,7 @@ public final class CatalogService implements AutoCloseable {
 
     /** Call when ReplicatedLog.getLeaderTerm may have changed, which is otherwise noticed a tick later. Thread-safe. */
     public void checkLeadership() {
-        scheduler.execute(this::followLeadership);
+        controlLoop.execute(this::followLeadership);
     }
 
     @Override
@@ -149,7 +148,7 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void followLeadership() {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         long term = runtime.log().getLeaderTerm();
         if (term != announcer.getAnnouncement().getTerm()) {
             restartRole(term);
@@ -158,7 +157,7 @@ public final class CatalogService implements AutoCloseable {
 
     /** Stops serving, and starts to verify unless term is 0. */
     private void restartRole(long term) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         if (leader != null) {
             leader.stop();
         }
@@ -184,7 +183,7 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void startServing(long term) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         LOG.info(
                 "Serving metadata version {} in term {}",
                 runtime.store().getState().getVersion(),

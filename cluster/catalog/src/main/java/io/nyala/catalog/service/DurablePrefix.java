@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /**
  * The prefix of the log that precedes a commit which this leader has acknowledged. A recovery keeps only commits, so
- * an abort, a write id or the start of an epoch is durable only within that prefix. Confined to the scheduler.
+ * an abort, a write id or the start of an epoch is durable only within that prefix. Confined to the control loop.
  */
 final class DurablePrefix {
     /** The least number of write ids that Operation.StartEpoch skips, which the format of the log fixes. */

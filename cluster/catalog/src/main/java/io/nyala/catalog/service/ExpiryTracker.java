@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import io.nyala.catalog.CatalogConfig;
 import io.nyala.common.MonotonicClock;
 import io.nyala.metadata.state.MetadataState;
 import java.util.ArrayDeque;

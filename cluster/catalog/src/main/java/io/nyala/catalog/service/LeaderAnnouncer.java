@@ -4,7 +4,7 @@ import io.nyala.metadata.proto.LeaderAnnouncement;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.protocol.MetadataMessages;
 
-/** What this replica tells its workers about its role. A worker answers each announcement with a report. Confined to the scheduler. */
+/** What this replica tells its workers about its role. A worker answers each announcement with a report. Confined to the control loop. */
 final class LeaderAnnouncer {
     private final WorkerRegistry workers;
     private volatile LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();

@@ -5,8 +5,8 @@ import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobClient;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a new leader from serving until the RecoveryRule shows that its state has every acknowledged commit. It fetches
  * the states of the workers that its own does not contain, adopts the chosen one through the log, and starts an epoch.
- * One instance verifies once. Confined to the scheduler.
+ * One instance verifies once. Confined to the control loop.
  */
 final class LogVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(LogVerifier.class);
@@ -54,7 +54,7 @@ final class LogVerifier {
         this.announcementId = announcementId;
     }
 
-    /** Completes on the scheduler. */
+    /** Completes on the control loop. */
     CompletableFuture<Void> getVerified() {
         return verified;
     }
@@ -74,7 +74,7 @@ final class LogVerifier {
 
     /** Call after every report and tick. */
     void advanceVerification() {
-        runtime.transport().getScheduler().checkInLoop();
+        runtime.transport().getControlLoop().checkInLoop();
         if (!runningStep.isDone() || verified.isDone() || stopped) {
             return;
         }
@@ -126,11 +126,11 @@ final class LogVerifier {
         if (source != null) {
             runStep(new BlobClient(runtime.transport(), source.getAddress(), runtime.backgroundExecutor())
                     .fetchState(knownStates.getLast(), _ -> {})
-                    .thenAcceptAsync(fetchedStates::add, runtime.transport().getScheduler())
+                    .thenAcceptAsync(fetchedStates::add, runtime.transport().getControlLoop())
                     .whenCompleteAsync(
                             (_, _) -> fetchTicksByWorker.put(
                                     source.getName(), workers.getTicksSinceReset() + FETCH_RETRY_TICK_COUNT),
-                            runtime.transport().getScheduler()));
+                            runtime.transport().getControlLoop()));
         }
         return source != null;
     }
@@ -154,7 +154,7 @@ final class LogVerifier {
         runStep(runtime.log()
                 .appendOperations(
                         List.of(new Operation.StartEpoch(runtime.random().nextLong(1, Long.MAX_VALUE), forced)))
-                .thenRunAsync(() -> verified.complete(null), runtime.transport().getScheduler()));
+                .thenRunAsync(() -> verified.complete(null), runtime.transport().getControlLoop()));
     }
 
     private void runStep(CompletableFuture<?> step) {
@@ -169,7 +169,7 @@ final class LogVerifier {
                                 NyalaException.from(error).getMessage());
                     }
                 },
-                runtime.transport().getScheduler());
+                runtime.transport().getControlLoop());
     }
 
     private CompletableFuture<?> adoptState(MetadataState base, MetadataState newState) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which reports may count toward an acknowledgement. A node that recovers takes the witnesses' positions as
  * complete, and does not learn of a commit that is acknowledged afterwards with the help of an earlier report or by a
  * deposed leader. So when a witness has restarted or has answered such a node, the leader discards all reports,
- * confirms its leadership, and asks for new ones. Confined to the scheduler.
+ * confirms its leadership, and asks for new ones. Confined to the control loop.
  */
 final class ReportValidator {
     private static final long NO_ROUND = -1;
@@ -50,7 +50,7 @@ final class ReportValidator {
 
     /** Starts a new round if there is no valid one. Call at the start and at every tick. */
     void confirmLeadership() {
-        runtime.transport().getScheduler().checkInLoop();
+        runtime.transport().getControlLoop().checkInLoop();
         if (validRound != NO_ROUND || confirming) {
             return;
         }
@@ -75,7 +75,7 @@ final class ReportValidator {
                             }
                             confirmLeadership();
                         },
-                        runtime.transport().getScheduler());
+                        runtime.transport().getControlLoop());
     }
 
     private boolean isWitness(WorkerRegistry.Worker worker) {

@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import io.nyala.catalog.CatalogConfig;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -16,7 +15,7 @@ import io.nyala.metadata.state.Delta;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
-import io.nyala.rpc.Scheduler;
+import io.nyala.rpc.ControlLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -28,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A verified leader during one term: it takes commits and reads, replaces witnesses, and writes deletion records.
- * Confined to the scheduler.
+ * Confined to the control loop.
  */
 final class ServingLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ServingLeader.class);
@@ -38,7 +37,7 @@ final class ServingLeader {
 
     private final CatalogRuntime runtime;
     private final WorkerRegistry workers;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final ReportValidator validator;
     private final SyncTracker syncTracker;
     private final ExpiryTracker expiryTracker;
@@ -58,13 +57,13 @@ final class ServingLeader {
             BlobServer blobServer) {
         this.runtime = runtime;
         this.workers = workers;
-        this.scheduler = runtime.transport().getScheduler();
+        this.controlLoop = runtime.transport().getControlLoop();
         this.validator = new ReportValidator(runtime, workers, announcer);
         this.syncTracker = new SyncTracker(runtime.store(), workers, validator, runtime.rules());
-        this.expiryTracker = new ExpiryTracker(config, scheduler);
+        this.expiryTracker = new ExpiryTracker(config, controlLoop);
         this.stager = new BulkStager(runtime, workers, blobServer);
-        this.syncPrefix = new DurablePrefix(() -> appendEmptyCommit(true), scheduler);
-        this.unsynchronizedPrefix = new DurablePrefix(() -> appendEmptyCommit(false), scheduler);
+        this.syncPrefix = new DurablePrefix(() -> appendEmptyCommit(true), controlLoop);
+        this.unsynchronizedPrefix = new DurablePrefix(() -> appendEmptyCommit(false), controlLoop);
     }
 
     static CommitResponse createRefusal(String reason) {
@@ -138,17 +137,17 @@ final class ServingLeader {
         MetadataState base = runtime.store().getState();
         return stager.stageRequest(request)
                 .thenCompose(_ -> runtime.log().appendCommit(request))
-                .whenCompleteAsync((_, _) -> pendingCommitBytes -= sizeBytes, scheduler)
+                .whenCompleteAsync((_, _) -> pendingCommitBytes -= sizeBytes, controlLoop)
                 .thenComposeAsync(
                         response -> response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED
                                 ? CompletableFuture.completedFuture(response)
                                 : waitUntilAcknowledgeable(request, base, response.getVersion())
                                         .thenApply(_ -> response),
-                        scheduler);
+                        controlLoop);
     }
 
     void handleReport(WorkerRegistry.Worker worker, WorkerRegistry.@Nullable Worker previous) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         validator.handleReport(worker, previous);
         syncTracker.releaseWaiters();
         if (previous == null
@@ -235,7 +234,7 @@ final class ServingLeader {
                         }
                     }
                 },
-                scheduler);
+                controlLoop);
     }
 
     private void raiseFeatureLevel(MetadataState state) {
@@ -263,7 +262,7 @@ final class ServingLeader {
     }
 
     private void updateWitnesses() {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         if (stopped || !runningWitnessChange.isDone()) {
             return;
         }
@@ -286,7 +285,7 @@ final class ServingLeader {
 
     private void changeWitnesses(Operation operation) {
         runningWitnessChange = runtime.log().appendOperations(List.of(operation));
-        runningWitnessChange.thenRunAsync(this::updateWitnesses, scheduler);
+        runningWitnessChange.thenRunAsync(this::updateWitnesses, controlLoop);
     }
 
     /** A commit that can never fit is rejected permanently, unless another leader may have applied an earlier copy. */

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * The catalog's half of the visibility fence: decides when enough witnesses have a commit. That is a majority of the
  * set, or all that remain if an operator has removed more. A removed witness may be only frozen, and then still answers
- * polls, so it never counts in place of a remaining one. Confined to the scheduler.
+ * polls, so it never counts in place of a remaining one. Confined to the control loop.
  */
 final class SyncTracker {
     private final CatalogStore store;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The workers that are connected to this catalog replica, with their last reports. The catalog judges liveness from
  * these alone, so it does not depend on the health service. Silence is counted in ticks, which do not pass while this
- * process is paused. Confined to the scheduler.
+ * process is paused. Confined to the control loop.
  */
 final class WorkerRegistry {
     static final Duration TICK_INTERVAL = Duration.ofMillis(100);

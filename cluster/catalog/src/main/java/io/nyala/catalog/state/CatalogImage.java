@@ -1,9 +1,9 @@
 package io.nyala.catalog.state;
 
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;
 import io.nyala.metadata.store.PackFile;

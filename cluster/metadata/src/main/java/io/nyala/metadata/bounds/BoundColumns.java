@@ -1,15 +1,15 @@
 package io.nyala.metadata.bounds;
 
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.AttributeColumn;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.Extension;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.vector.TypeKind;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.AttributeColumn;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;

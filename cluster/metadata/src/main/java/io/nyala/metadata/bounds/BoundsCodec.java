@@ -1,9 +1,9 @@
 package io.nyala.metadata.bounds;
 
 import com.google.protobuf.ByteString;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.ValueBounds;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

@@ -1,13 +1,13 @@
 package io.nyala.metadata.bounds;
 
-import io.nyala.metadata.Column;
-import io.nyala.metadata.FileAttributes;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.FileAttributes;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;

@@ -1,8 +1,8 @@
 package io.nyala.metadata.bounds;
 
 import io.nyala.metadata.Change;
-import io.nyala.metadata.FileAttributes;
-import io.nyala.metadata.NewFile;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.file.NewFile;
 import java.util.List;
 
 /**

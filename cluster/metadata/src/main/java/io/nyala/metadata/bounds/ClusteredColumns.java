@@ -1,11 +1,11 @@
 package io.nyala.metadata.bounds;
 
-import io.nyala.metadata.Column;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package io.nyala.metadata.bounds;
 
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.vector.DataType;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.ValueBounds;
+import io.nyala.vector.type.DataType;
 
 /** What one manifest proves about the values of one column. Confined to one thread. */
 public interface ColumnBounds {

@@ -1,9 +1,9 @@
 package io.nyala.metadata.bounds;
 
-import io.nyala.metadata.Manifest;
-import io.nyala.vector.DataType;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import org.jspecify.annotations.Nullable;
 
 /** The bounds of a partition key column, which has one value per file. */

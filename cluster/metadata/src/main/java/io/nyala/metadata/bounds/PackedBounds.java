@@ -10,11 +10,11 @@ import static io.nyala.metadata.bounds.BoundsCodec.MINIMUM_SUFFIX;
 import static io.nyala.metadata.bounds.BoundsCodec.UNBOUNDED;
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.metadata.AttributeColumn;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.vector.DataType;
+import io.nyala.metadata.file.AttributeColumn;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.ValueBounds;
+import io.nyala.vector.type.DataType;
 import java.util.BitSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;

@@ -8,8 +8,8 @@ import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Registration;
-import io.nyala.rpc.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to bring the local state up to every sync commit that was acknowledged before the attempt began. It ends
  * when the replies that the local state contains satisfy the RecoveryRule. It also reads the catalog if the witnesses
- * are late or cannot suffice. Confined to the scheduler.
+ * are late or cannot suffice. Confined to the control loop.
  */
 final class FenceRound {
     private static final Duration CATALOG_READ_DELAY = Duration.ofMillis(300);
 
     final CompletableFuture<Void> result = new CompletableFuture<>();
     private final FenceEnvironment environment;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final Set<FenceRule> rules;
     private final boolean recovering;
     private final WitnessSet firstWitnesses;
@@ -43,17 +43,17 @@ final class FenceRound {
     private boolean catalogReadStarted;
     private boolean catalogReadFailed;
 
-    FenceRound(FenceEnvironment environment, Scheduler scheduler, Set<FenceRule> rules, boolean recovering) {
+    FenceRound(FenceEnvironment environment, ControlLoop controlLoop, Set<FenceRule> rules, boolean recovering) {
         this.environment = environment;
-        this.scheduler = scheduler;
+        this.controlLoop = controlLoop;
         this.rules = rules;
         this.recovering = recovering;
         this.firstWitnesses = environment.getState().getWitnesses();
     }
 
-    /** The result completes on the scheduler. */
+    /** The result completes on the control loop. */
     CompletableFuture<Void> start() {
-        Registration timer = scheduler.schedule(CATALOG_READ_DELAY, this::readCatalog);
+        Registration timer = controlLoop.schedule(CATALOG_READ_DELAY, this::readCatalog);
         result.whenComplete((_, _) -> timer.close());
         evaluateReplies();
         return result;
@@ -66,7 +66,7 @@ final class FenceRound {
     }
 
     private void evaluateReplies() {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         if (result.isDone()) {
             return;
         }
@@ -153,7 +153,7 @@ final class FenceRound {
             pendingNames.add(name);
             environment
                     .pollWitness(name, recovering)
-                    .whenCompleteAsync((reply, _) -> handleReply(name, reply), scheduler);
+                    .whenCompleteAsync((reply, _) -> handleReply(name, reply), controlLoop);
         }
     }
 
@@ -177,7 +177,7 @@ final class FenceRound {
                             }
                             evaluateReplies();
                         },
-                        scheduler);
+                        controlLoop);
     }
 
     private void readCatalog() {
@@ -195,6 +195,6 @@ final class FenceRound {
                             catalogReadFailed = true;
                             evaluateReplies();
                         },
-                        scheduler);
+                        controlLoop);
     }
 }

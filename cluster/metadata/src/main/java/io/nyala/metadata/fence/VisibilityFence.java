@@ -5,8 +5,8 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Registration;
-import io.nyala.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each query a snapshot with every sync commit that was acknowledged before the query arrived. A sync commit is
  * applied by a majority of the witnesses, and a query hears from enough witnesses to intersect every majority.
- * Queries share a round only if they arrived before it began. State is confined to the scheduler.
+ * Queries share a round only if they arrived before it began. State is confined to the control loop.
  */
 public final class VisibilityFence {
     private static final Duration STALE_READ_TIMEOUT = Duration.ofSeconds(1);
@@ -26,7 +26,7 @@ public final class VisibilityFence {
     private static final int MAX_CONCURRENT_ROUND_COUNT = 8;
 
     private final FenceEnvironment environment;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final Set<FenceRule> rules;
     private List<Request> queuedRequests = new ArrayList<>();
     private int runningRoundCount;
@@ -47,21 +47,22 @@ public final class VisibilityFence {
         }
     }
 
-    public VisibilityFence(FenceEnvironment environment, Scheduler scheduler, Set<FenceRule> rules) {
+    public VisibilityFence(FenceEnvironment environment, ControlLoop controlLoop, Set<FenceRule> rules) {
         this.environment = environment;
-        this.scheduler = scheduler;
+        this.controlLoop = controlLoop;
         this.rules = rules;
     }
 
     /** Thread-safe; has the contract of MetadataService.getFencedSnapshot. */
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
         Request request = new Request(minVersion, allowStale);
-        scheduler.execute(() -> {
+        controlLoop.execute(() -> {
             enqueueRequest(request);
-            Registration timer = scheduler.schedule(MetadataService.TIMEOUT, () -> finishUnfenced(request));
+            Registration timer = controlLoop.schedule(MetadataService.TIMEOUT, () -> finishUnfenced(request));
             request.result.whenComplete((_, _) -> timer.close());
             if (allowStale) {
-                Registration staleTimer = scheduler.schedule(STALE_READ_TIMEOUT, () -> completeIfStaleAllowed(request));
+                Registration staleTimer =
+                        controlLoop.schedule(STALE_READ_TIMEOUT, () -> completeIfStaleAllowed(request));
                 request.result.whenComplete((_, _) -> staleTimer.close());
             }
         });
@@ -69,12 +70,12 @@ public final class VisibilityFence {
     }
 
     /**
-     * Runs one round for this worker itself, and completes on the scheduler. Call on the scheduler.
+     * Runs one round for this worker itself, and completes on the control loop. Call on the control loop.
      *
      * @param recovering whether the worker will count as caught up if the round succeeds
      */
     public CompletableFuture<Void> verifyState(boolean recovering) {
-        return runRound(new FenceRound(environment, scheduler, rules, recovering));
+        return runRound(new FenceRound(environment, controlLoop, rules, recovering));
     }
 
     /** Returns the nodes whose answers the last round lacked, or an empty list if it succeeded. Thread-safe. */
@@ -89,7 +90,7 @@ public final class VisibilityFence {
     }
 
     private CompletableFuture<Void> runRound(FenceRound round) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         return round.start().whenComplete((_, error) -> {
             awaitedNames = error == null ? List.of() : round.listAwaitedNodes();
             if (error != null) {
@@ -99,7 +100,7 @@ public final class VisibilityFence {
     }
 
     private void enqueueRequest(Request request) {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         queuedRequests.add(request);
         startRound();
     }
@@ -112,7 +113,7 @@ public final class VisibilityFence {
         List<Request> requests = queuedRequests;
         queuedRequests = new ArrayList<>();
         runningRoundCount++;
-        FenceRound round = new FenceRound(environment, scheduler, rules, false);
+        FenceRound round = new FenceRound(environment, controlLoop, rules, false);
         requests.forEach(request -> request.lastRound = round);
         runRound(round).whenComplete((_, error) -> {
             runningRoundCount--;
@@ -144,7 +145,7 @@ public final class VisibilityFence {
                                 retryRequest(request);
                             }
                         },
-                        scheduler);
+                        controlLoop);
     }
 
     private void retryRequest(Request request) {
@@ -152,7 +153,7 @@ public final class VisibilityFence {
         if (++request.failedRoundCount >= MAX_FAILED_ROUND_COUNT) {
             finishUnfenced(request);
         } else if (!request.result.isDone()) {
-            scheduler.schedule(RETRY_DELAY, () -> enqueueRequest(request));
+            controlLoop.schedule(RETRY_DELAY, () -> enqueueRequest(request));
         }
     }
 

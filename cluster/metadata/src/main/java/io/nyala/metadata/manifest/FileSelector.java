@@ -1,6 +1,6 @@
 package io.nyala.metadata.manifest;
 
-import io.nyala.metadata.KeyCondition;
+import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.vector.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.nyala.metadata.manifest;
 
-import io.nyala.metadata.FileAttributes;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.file.FileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.nyala.metadata.manifest;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileAttributes;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.vector.ValueCodec;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileAttributes;
 import io.nyala.vector.Values;
+import io.nyala.vector.codec.ValueCodec;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;

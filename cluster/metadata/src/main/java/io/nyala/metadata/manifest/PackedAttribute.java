@@ -1,8 +1,8 @@
 package io.nyala.metadata.manifest;
 
-import io.nyala.metadata.AttributeColumn;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.file.AttributeColumn;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;

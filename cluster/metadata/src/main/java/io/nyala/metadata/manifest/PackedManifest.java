@@ -1,16 +1,16 @@
 package io.nyala.metadata.manifest;
 
-import io.nyala.metadata.AttributeColumn;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileAttributes;
-import io.nyala.metadata.Manifest;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.vector.DataType;
+import io.nyala.metadata.file.AttributeColumn;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package io.nyala.metadata.protocol;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.proto.BlobRequest;
 import io.nyala.metadata.proto.BlobResponse;
 import io.nyala.metadata.state.MetadataState;
@@ -47,7 +47,7 @@ public final class BlobServer implements AutoCloseable {
             List<BlobId> blobIds = BlobClient.decodeIds(message.parsePayload(BlobRequest.parser()));
             message.respondWhenComplete(CompletableFuture.supplyAsync(() -> readBlobs(blobIds), executor));
         });
-        expiryTimer = transport.getScheduler().scheduleRepeating(RETENTION, () -> {
+        expiryTimer = transport.getControlLoop().scheduleRepeating(RETENTION, () -> {
             expiringBlobs = currentBlobs;
             currentBlobs = new ConcurrentHashMap<>();
         });

@@ -1,8 +1,8 @@
 package io.nyala.metadata.state;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.manifest.PackedManifest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

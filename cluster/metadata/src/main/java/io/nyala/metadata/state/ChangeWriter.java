@@ -2,12 +2,12 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.FileCodec;
-import io.nyala.metadata.KeyCondition;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.vector.ValueCodec;
+import io.nyala.metadata.codec.FileCodec;
+import io.nyala.metadata.relation.KeyCondition;
+import io.nyala.vector.codec.ValueCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;

@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Extension;
-import io.nyala.metadata.Extensions;
-import io.nyala.metadata.FeatureLevel;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.ViewMetadata;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.relation.ViewMetadata;
 
 /** Applies the changes of optional fields and of the feature level. */
 record ExtensionEditor(MetadataState state) {

@@ -4,18 +4,18 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.Manifest;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.PartitionSelection;
-import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.metadata.relation.PartitionSelection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -60,7 +60,7 @@ record FileEditor(MetadataState state) {
                         version, new MetadataState.Retirement(retirement.manifests(), remaining));
             }
         });
-        state.retire(
+        state.retireManifests(
                 List.of(),
                 existing.workerNames().stream()
                         .filter(name -> !workerNames.contains(name))
@@ -112,7 +112,7 @@ record FileEditor(MetadataState state) {
     void removeFiles(int tableId, FileSelector selector) {
         TableState table = state.requireTable(tableId);
         ManifestList.Removal removal = table.manifestList.removeFiles(selector);
-        state.retire(removal.removedManifests(), List.of());
+        state.retireManifests(removal.removedManifests(), List.of());
         if (!removal.removedManifests().isEmpty()) {
             state.undoLog = state.undoLog.addEntry(
                     state.version, new UndoLog.Entry(UndoLog.Kind.FILES_REMOVED, tableId, removal.removedManifests()));

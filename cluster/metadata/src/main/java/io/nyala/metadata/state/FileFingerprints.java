@@ -1,10 +1,10 @@
 package io.nyala.metadata.state;
 
-import static io.nyala.metadata.FileIds.SEQUENCE_BITS;
-import static io.nyala.metadata.FileIds.SEQUENCE_LIMIT;
-import static io.nyala.metadata.FileIds.getWriteId;
+import static io.nyala.metadata.file.FileIds.SEQUENCE_BITS;
+import static io.nyala.metadata.file.FileIds.SEQUENCE_LIMIT;
+import static io.nyala.metadata.file.FileIds.getWriteId;
 
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.file.DataFile;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 

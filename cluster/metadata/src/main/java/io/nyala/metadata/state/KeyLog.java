@@ -1,7 +1,7 @@
 package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.nyala.metadata.state;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.BlobId;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 

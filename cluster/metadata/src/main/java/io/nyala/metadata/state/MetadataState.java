@@ -3,29 +3,29 @@ package io.nyala.metadata.state;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Extensions;
-import io.nyala.metadata.FeatureLevel;
-import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.FileIds;
 import io.nyala.metadata.FileLocks;
-import io.nyala.metadata.Grant;
-import io.nyala.metadata.ImportedFiles;
-import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.Privilege;
-import io.nyala.metadata.Relation;
-import io.nyala.metadata.ReplicaSet;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
-import io.nyala.metadata.TableHistory;
-import io.nyala.metadata.ViewMetadata;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.WriteHorizon;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.access.Grant;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.ImportedFiles;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.file.WriteHorizon;
+import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.manifest.PackedManifest;
 import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableHistory;
+import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.vector.Values;
 import java.util.ArrayDeque;
@@ -456,7 +456,7 @@ public final class MetadataState implements MetadataSnapshot {
         schemaIdsByName = schemaIdsByName.plus(schema.name(), schema.id());
     }
 
-    void retire(List<Blob> manifests, List<FileDeletion.ReleasedReplicas> replicas) {
+    void retireManifests(List<Blob> manifests, List<FileDeletion.ReleasedReplicas> replicas) {
         if (!manifests.isEmpty() || !replicas.isEmpty()) {
             Retirement earlier = retirements.getOrDefault(version, Retirement.NONE);
             retirements = retirements.plus(

@@ -3,16 +3,16 @@ package io.nyala.metadata.state;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.Extensions;
-import io.nyala.metadata.Grant;
-import io.nyala.metadata.Relation;
-import io.nyala.metadata.RelationHeader;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
-import io.nyala.metadata.ViewDefinition;
-import io.nyala.metadata.ViewMetadata;
+import io.nyala.metadata.access.Grant;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.manifest.ManifestList;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.RelationHeader;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -217,7 +217,7 @@ record RelationEditor(MetadataState state) {
         state.removeRelation(relation);
         state.grants = state.grants.minus(relation.getId());
         if (relation instanceof TableState table) {
-            state.retire(table.manifestList.blobs(), List.of());
+            state.retireManifests(table.manifestList.blobs(), List.of());
             state.importedFiles = state.importedFiles.minus(table.getId());
         }
         findDependentViews(relation, 0).forEach(this::dropWithDependents);

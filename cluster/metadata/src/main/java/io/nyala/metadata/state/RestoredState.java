@@ -1,11 +1,11 @@
 package io.nyala.metadata.state;
 
 import io.nyala.metadata.Change;
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.ReplicaSet;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.ManifestWriter;

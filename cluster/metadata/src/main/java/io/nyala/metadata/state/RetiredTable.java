@@ -1,10 +1,10 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.Grant;
-import io.nyala.metadata.ImportedFiles;
+import io.nyala.metadata.access.Grant;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.file.ImportedFiles;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -2,13 +2,13 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Extensions;
 import io.nyala.metadata.FileLocks;
-import io.nyala.metadata.ImportedFiles;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.file.ImportedFiles;
+import io.nyala.metadata.format.Extensions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

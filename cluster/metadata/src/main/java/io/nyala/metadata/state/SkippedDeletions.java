@@ -1,10 +1,10 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.ReplicaSet;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.metadata.manifest.PackedManifest;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.Column;
-import io.nyala.metadata.ColumnStatistics;
-import io.nyala.metadata.Extensions;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.vector.DataType;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.statistics.ColumnStatistics;
+import io.nyala.vector.type.DataType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

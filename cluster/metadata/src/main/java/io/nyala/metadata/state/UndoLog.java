@@ -1,10 +1,10 @@
 package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -2,11 +2,11 @@ package io.nyala.metadata.state;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.TableHistory;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.metadata.WriteHorizon;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.manifest.FileSelector;
+import io.nyala.metadata.relation.TableHistory;
+import io.nyala.metadata.relation.TableMetadata;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package io.nyala.metadata.store;
 
 import com.google.protobuf.ByteString;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.Blob;
 import io.nyala.metadata.state.Delta;
 import java.io.Closeable;
 import java.io.FileOutputStream;

@@ -2,8 +2,8 @@ package io.nyala.metadata.store;
 
 import com.google.protobuf.ByteString;
 import io.nyala.common.DurableFiles;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.state.Delta;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;

@@ -1,7 +1,7 @@
 package io.nyala.metadata.store;
 
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.state.MetadataState;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.nyala.metadata.store;
 
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import java.io.Closeable;

@@ -10,13 +10,13 @@ import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ConnectionClosedException;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's connections to all catalog replicas. A new leader announces itself on them, so a failover needs no search
- * and no timeout of the connection to the old leader. State is confined to the scheduler.
+ * and no timeout of the connection to the old leader. State is confined to the control loop.
  */
 final class CatalogLink implements AutoCloseable {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
@@ -40,7 +40,7 @@ final class CatalogLink implements AutoCloseable {
     private static final long DISCOVERY_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final RpcTransport transport;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final List<Endpoint> endpoints;
     private final Supplier<WorkerReport.Builder> reportSource;
     private final Runnable recoveryListener;
@@ -78,19 +78,19 @@ final class CatalogLink implements AutoCloseable {
             Runnable recoveryListener) {
         this.recoveryListener = recoveryListener;
         this.transport = transport;
-        this.scheduler = transport.getScheduler();
+        this.controlLoop = transport.getControlLoop();
         this.endpoints = addresses.stream().map(Endpoint::new).toList();
         this.reportSource = reportSource;
-        this.outageStartNanos = scheduler.getNanos();
+        this.outageStartNanos = controlLoop.getNanos();
     }
 
     void start() {
         transport.registerHandler(MetadataMessages.ANNOUNCE_LEADER, this::handleAnnouncement);
-        scheduler.execute(() -> endpoints.forEach(this::connect));
-        reportTimer = scheduler.scheduleRepeating(REPORT_INTERVAL, this::sendReports);
+        controlLoop.execute(() -> endpoints.forEach(this::connect));
+        reportTimer = controlLoop.scheduleRepeating(REPORT_INTERVAL, this::sendReports);
     }
 
-    /** Calls listener on the scheduler after findLeader has changed. */
+    /** Calls listener on the control loop after findLeader has changed. */
     Registration addLeaderListener(Runnable listener) {
         leaderListeners.add(listener);
         return () -> leaderListeners.remove(listener);
@@ -103,7 +103,7 @@ final class CatalogLink implements AutoCloseable {
 
     /** Returns for how long no replica has served, or 0 if one does. */
     long getOutageNanos() {
-        return leader != null ? 0 : scheduler.getNanos() - outageStartNanos;
+        return leader != null ? 0 : controlLoop.getNanos() - outageStartNanos;
     }
 
     List<NodeAddress> listAddresses() {
@@ -120,9 +120,9 @@ final class CatalogLink implements AutoCloseable {
         return "the catalog service is unavailable" + (reason.isEmpty() ? "" : ": " + reason);
     }
 
-    /** Returns the refusal if a majority of the catalog replicas is of another cluster. Call on the scheduler. */
+    /** Returns the refusal if a majority of the catalog replicas is of another cluster. Call on the control loop. */
     Optional<String> findClusterMismatch() {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         List<ConnectionClosedException> refusals = endpoints.stream()
                 .flatMap(endpoint -> Stream.ofNullable(endpoint.lastFailure))
                 .filter(failure -> failure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER)
@@ -136,9 +136,9 @@ final class CatalogLink implements AutoCloseable {
         return getOutageNanos() < DISCOVERY_NANOS;
     }
 
-    /** Reports to the leader, or to every replica while none serves. Call on the scheduler. */
+    /** Reports to the leader, or to every replica while none serves. Call on the control loop. */
     void sendReports() {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         for (Endpoint endpoint : endpoints) {
             if (leader == null || endpoint.announcement.getLeading()) {
                 sendReport(endpoint);
@@ -161,7 +161,7 @@ final class CatalogLink implements AutoCloseable {
             return CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, describeOutage()));
         }
         CompletableFuture<Void> delay = new CompletableFuture<>();
-        scheduler.schedule(Duration.ofMillis(50), () -> delay.complete(null));
+        controlLoop.schedule(Duration.ofMillis(50), () -> delay.complete(null));
         return delay.thenCompose(_ -> readPosition());
     }
 
@@ -185,7 +185,7 @@ final class CatalogLink implements AutoCloseable {
             endpoint.connection = null;
             endpoint.announcement = LeaderAnnouncement.getDefaultInstance();
             updateLeader();
-            scheduler.schedule(
+            controlLoop.schedule(
                     leader == null && mayReachLeader() ? RECONNECT_DELAY : REPORT_INTERVAL, () -> connect(endpoint));
         });
     }
@@ -221,7 +221,7 @@ final class CatalogLink implements AutoCloseable {
 
     /** A leader is left as soon as a later one verifies, whose history may lack the last deltas of the former. */
     private void updateLeader() {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         recoveryStatus = endpoints.stream()
                 .map(endpoint -> endpoint.announcement)
                 .max(Comparator.comparingLong(LeaderAnnouncement::getTerm)
@@ -238,7 +238,7 @@ final class CatalogLink implements AutoCloseable {
                         endpoint.announcement.getAnnouncementId()))
                 .orElse(null);
         if (!Objects.equals(newLeader, leader)) {
-            outageStartNanos = scheduler.getNanos();
+            outageStartNanos = controlLoop.getNanos();
             leader = newLeader;
             leaderListeners.forEach(Runnable::run);
         }

@@ -6,10 +6,10 @@ import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one commit until it has a definite outcome or its deadline has passed. Every copy has the same commit id, so the
- * catalog applies at most one. State is confined to the scheduler.
+ * catalog applies at most one. State is confined to the control loop.
  */
 final class CommitAttempt {
     /** Large commits get more time, since the catalog first distributes their manifests. */
@@ -28,7 +28,7 @@ final class CommitAttempt {
     private static final long MIN_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final RpcTransport transport;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final CatalogLink link;
     private final CommitRequest request;
     private final Duration timeout;
@@ -42,21 +42,21 @@ final class CommitAttempt {
 
     CommitAttempt(RpcTransport transport, CatalogLink link, CommitRequest request, Duration baseTimeout) {
         this.transport = transport;
-        this.scheduler = transport.getScheduler();
+        this.controlLoop = transport.getControlLoop();
         this.link = link;
         this.lastObstacle = link.describeOutage();
         this.request = request;
         this.timeout = baseTimeout.plusSeconds(request.getChanges().size() / BYTES_PER_EXTRA_SECOND);
-        this.startNanos = scheduler.getNanos();
+        this.startNanos = controlLoop.getNanos();
     }
 
     CompletableFuture<CommitResponse> start() {
         List<Registration> registrations = List.of(
                 link.addLeaderListener(this::sendRequest),
-                scheduler.scheduleRepeating(RETRY_DELAY, this::sendRequest),
-                scheduler.schedule(timeout, this::giveUp));
+                controlLoop.scheduleRepeating(RETRY_DELAY, this::sendRequest),
+                controlLoop.schedule(timeout, this::giveUp));
         result.whenComplete((_, _) -> registrations.forEach(Registration::close));
-        scheduler.execute(this::sendRequest);
+        controlLoop.execute(this::sendRequest);
         return result;
     }
 
@@ -66,7 +66,7 @@ final class CommitAttempt {
             lastObstacle = link.describeOutage();
             if (undecidedCount == 0
                     && link.getOutageNanos() > MAX_OUTAGE_NANOS
-                    && scheduler.getNanos() - startNanos > MIN_WAIT_NANOS) {
+                    && controlLoop.getNanos() - startNanos > MIN_WAIT_NANOS) {
                 giveUp();
             }
             return;
@@ -82,7 +82,7 @@ final class CommitAttempt {
                 : leader.connection();
         connection
                 .request(MetadataMessages.COMMIT, copy, CommitResponse.parser(), timeout)
-                .whenCompleteAsync((response, error) -> handleResponse(leader, response, error), scheduler);
+                .whenCompleteAsync((response, error) -> handleResponse(leader, response, error), controlLoop);
     }
 
     private void handleResponse(CatalogLink.Leader leader, CommitResponse response, @Nullable Throwable error) {
@@ -104,7 +104,7 @@ final class CommitAttempt {
     }
 
     private void giveUp() {
-        scheduler.checkInLoop();
+        controlLoop.checkInLoop();
         if (undecidedCount == 0 || request.getCommitId() == 0) {
             result.completeExceptionally(new NyalaException(
                             SqlState.CANNOT_CONNECT_NOW, "cannot change data or metadata now: " + lastObstacle)

@@ -1,7 +1,7 @@
 package io.nyala.metadata.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.metadata.FileDeletion;
+import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.state.MetadataState;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -19,27 +19,27 @@ final class DurabilityWaiters {
 
     private final MetadataReplica replica;
     private final CatalogLink link;
-    private final Executor scheduler;
+    private final Executor controlLoop;
     private final List<Waiter> waiters = new ArrayList<>();
     private boolean requesting;
 
-    DurabilityWaiters(MetadataReplica replica, CatalogLink link, Executor scheduler) {
+    DurabilityWaiters(MetadataReplica replica, CatalogLink link, Executor controlLoop) {
         this.replica = replica;
         this.link = link;
-        this.scheduler = scheduler;
+        this.controlLoop = controlLoop;
     }
 
     /** Thread-safe. */
     CompletableFuture<Void> addWaiter(LogPosition position) {
         Waiter waiter = new Waiter(position, new CompletableFuture<>());
-        scheduler.execute(() -> {
+        controlLoop.execute(() -> {
             waiters.add(waiter);
             sendRequest();
         });
         return waiter.result;
     }
 
-    /** Call periodically on the scheduler, to repeat a request that has failed or was refused. */
+    /** Call periodically on the control loop, to repeat a request that has failed or was refused. */
     void sendRequest() {
         CatalogLink.Leader leader = link.findLeader();
         if (requesting || leader == null) {
@@ -73,6 +73,6 @@ final class DurabilityWaiters {
                                 sendRequest();
                             }
                         },
-                        scheduler);
+                        controlLoop);
     }
 }

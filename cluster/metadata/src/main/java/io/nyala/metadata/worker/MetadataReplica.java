@@ -5,8 +5,8 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.codec.Blob;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.state.Histories;
@@ -64,7 +64,7 @@ final class MetadataReplica implements TopicSource {
         this.clusterIdentity = transport.getClusterIdentity();
         this.storage = runtime.storage();
         this.rules = runtime.rules();
-        this.clock = transport.getScheduler();
+        this.clock = transport.getControlLoop();
         this.deletions = deletions;
         state = storage.loadState(version -> {
             appendToRecentLog(version);

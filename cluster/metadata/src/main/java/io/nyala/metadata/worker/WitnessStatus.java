@@ -2,17 +2,17 @@ package io.nyala.metadata.worker;
 
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.proto.WorkerReport;
-import io.nyala.rpc.Scheduler;
+import io.nyala.rpc.ControlLoop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
-/** What this worker's position proves to others. Confined to the scheduler, except for markCaughtUp and isCaughtUp. */
+/** What this worker's position proves to others. Confined to the control loop, except for markCaughtUp and isCaughtUp. */
 final class WitnessStatus {
     /** Below the silence after which the catalog stops waiting for a removed witness, even with one late tick. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final MetadataReplica replica;
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final Executor applyExecutor;
     private volatile boolean caughtUp;
     private long recoveryAnswerCount;
@@ -20,11 +20,11 @@ final class WitnessStatus {
     private long pauseCount;
     private long verifiedPauseCount;
 
-    WitnessStatus(MetadataReplica replica, Scheduler scheduler, Executor applyExecutor) {
+    WitnessStatus(MetadataReplica replica, ControlLoop controlLoop, Executor applyExecutor) {
         this.replica = replica;
-        this.scheduler = scheduler;
+        this.controlLoop = controlLoop;
         this.applyExecutor = applyExecutor;
-        lastTickNanos = scheduler.getNanos();
+        lastTickNanos = controlLoop.getNanos();
     }
 
     /** Whether this process has obtained every commit that an earlier process of this worker may have acknowledged. */
@@ -46,8 +46,8 @@ final class WitnessStatus {
 
     /** Returns the number of long pauses of this process so far. Call at least once a second. */
     long countPauses() {
-        scheduler.checkInLoop();
-        long nowNanos = scheduler.getNanos();
+        controlLoop.checkInLoop();
+        long nowNanos = controlLoop.getNanos();
         if (nowNanos - lastTickNanos > PAUSE_NANOS) {
             pauseCount++;
         }

@@ -9,13 +9,13 @@ import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
-import io.nyala.metadata.FeatureLevel;
-import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.VisibilityFence;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.proto.RecoveryStatus;
@@ -25,10 +25,10 @@ import io.nyala.metadata.state.ChangeWriter;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.FileReplicaStorage;
 import io.nyala.metadata.store.ReplicaStorage;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -95,13 +95,13 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         this.runtime = runtime;
         startIncarnation = transport.getLocalIdentity().incarnation();
         replica = new MetadataReplica(transport, runtime, deletions);
-        status = new WitnessStatus(replica, transport.getScheduler(), runtime.applyExecutor());
+        status = new WitnessStatus(replica, transport.getControlLoop(), runtime.applyExecutor());
         link = new CatalogLink(transport, catalogAddresses, this::createReport, status::recordRecoveryAnswer);
         synchronizer =
                 new ReplicaSynchronizer(transport, replica, runtime, this::listPublishers, this::listBlobSources);
         environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link, status);
-        fence = new VisibilityFence(environment, transport.getScheduler(), runtime.rules());
-        durabilityWaiters = new DurabilityWaiters(replica, link, transport.getScheduler());
+        fence = new VisibilityFence(environment, transport.getControlLoop(), runtime.rules());
+        durabilityWaiters = new DurabilityWaiters(replica, link, transport.getControlLoop());
     }
 
     /** Loads the local replica and returns. It needs no other node. */
@@ -230,7 +230,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     @Override
     public void abortWrite(long writeId) {
         abortedWriteIds.add(writeId);
-        transport.getScheduler().execute(this::sendAborts);
+        transport.getControlLoop().execute(this::sendAborts);
     }
 
     public boolean isCatalogReachable() {
@@ -276,15 +276,15 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     private void startComponents() {
-        Scheduler scheduler = transport.getScheduler();
-        replica.setDurabilityListener(() -> scheduler.execute(link::sendReports));
+        ControlLoop controlLoop = transport.getControlLoop();
+        replica.setDurabilityListener(() -> controlLoop.execute(link::sendReports));
         replica.addSnapshotListener(snapshot ->
                 versionWaiters.headMap(snapshot.getVersion(), true).values().forEach(waiter -> waiter.complete(null)));
         registrations.add(link.addLeaderListener(() -> {
             synchronizer.resubscribe();
             synchronizeWithLeader();
         }));
-        registrations.add(scheduler.scheduleRepeating(MAINTENANCE_INTERVAL, () -> {
+        registrations.add(controlLoop.scheduleRepeating(MAINTENANCE_INTERVAL, () -> {
             synchronizeWithLeader();
             verifyState();
             sendAborts();
@@ -338,7 +338,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                                 deletions.markCaughtUp(replica::getState);
                                 link.sendReports();
                             },
-                            transport.getScheduler());
+                            transport.getControlLoop());
         }
     }
 

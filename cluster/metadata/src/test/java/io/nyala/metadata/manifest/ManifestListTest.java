@@ -2,10 +2,10 @@ package io.nyala.metadata.manifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileAttributes;
-import io.nyala.metadata.KeyCondition;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.relation.KeyCondition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,22 +1,22 @@
 package io.nyala.metadata.state;
 
-import static io.nyala.metadata.Role.ADMINISTRATOR_ID;
 import static io.nyala.metadata.TestLog.TABLE_ID;
+import static io.nyala.metadata.access.Role.ADMINISTRATOR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Extensions;
-import io.nyala.metadata.FeatureLevel;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
 import io.nyala.metadata.TestLog;
-import io.nyala.metadata.ViewDefinition;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.vector.DataType;
+import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.vector.type.DataType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

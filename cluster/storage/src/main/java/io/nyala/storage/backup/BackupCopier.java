@@ -6,8 +6,8 @@ import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
@@ -16,7 +16,7 @@ import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import java.io.IOException;
 import java.time.Duration;
@@ -193,7 +193,7 @@ public final class BackupCopier {
                 .addAllFiles(files.stream().map(FileIdentity::encode).toList())
                 .build();
         return Futures.awaitResult(worker.getConnection(transport, Lane.BULK)
-                .request(Peers.BACKUP_MESSAGE, request, BackupResponse.parser(), REQUEST_TIMEOUT));
+                .request(ClusterServices.BACKUP_MESSAGE, request, BackupResponse.parser(), REQUEST_TIMEOUT));
     }
 
     private void recordFailure(Outcome outcome) {

@@ -4,15 +4,15 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.storage.StorageErrors;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
 import io.nyala.storage.proto.FileCopy;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
 public record BackupServer(ReplicaDirectory directory, SuspectReplicas suspects) {
     /** @param executor runs tasks that block */
     public void registerHandler(RpcTransport transport, Executor executor) {
-        transport.registerHandler(Peers.BACKUP_MESSAGE, message -> {
+        transport.registerHandler(ClusterServices.BACKUP_MESSAGE, message -> {
             BackupRequest request = message.parsePayload(BackupRequest.parser());
             message.respondWhenComplete(
                     CompletableFuture.supplyAsync(() -> copyFiles(request, message.getConnection()), executor));

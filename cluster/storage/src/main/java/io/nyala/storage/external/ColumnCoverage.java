@@ -2,13 +2,13 @@ package io.nyala.storage.external;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.Column;
+import io.nyala.metadata.column.Column;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
-import io.nyala.vector.DataType;
-import io.nyala.vector.Names;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Names;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,10 +2,10 @@ package io.nyala.storage.external;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.Column;
+import io.nyala.metadata.column.Column;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
-import io.nyala.vector.Names;
+import io.nyala.vector.type.Names;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,19 +1,19 @@
 package io.nyala.storage.external;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.ColumnSketch;
-import io.nyala.metadata.FileAttributes;
-import io.nyala.metadata.FileCodec;
-import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.codec.FileCodec;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.statistics.ColumnSketch;
+import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.storage.external.FileInspector.Inspection;
+import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.proto.ImportLink;
 import io.nyala.storage.proto.InspectedFile;
 import io.nyala.storage.proto.LinkImportRequest;
 import io.nyala.storage.proto.LinkImportResponse;
-import io.nyala.storage.write.WriteLayout;
-import io.nyala.vector.ValueCodec;
+import io.nyala.vector.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

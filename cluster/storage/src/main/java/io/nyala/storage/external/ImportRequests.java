@@ -5,7 +5,7 @@ import com.google.protobuf.Parser;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,12 +20,15 @@ final class ImportRequests {
 
     /** Sends all requests at once, and fails as soon as one of them does. */
     static <T> Map<String, T> sendRequests(
-            Peers peers, int messageType, Map<String, ? extends MessageLite> requests, Parser<T> responseParser) {
+            ClusterServices services,
+            int messageType,
+            Map<String, ? extends MessageLite> requests,
+            Parser<T> responseParser) {
         Map<String, CompletableFuture<T>> futures = new LinkedHashMap<>();
         CompletableFuture<?> outcome = new CompletableFuture<>();
         requests.forEach((workerName, request) -> futures.put(
                 workerName,
-                peers.sendRequest(workerName, messageType, request, responseParser, REQUEST_TIMEOUT)
+                services.sendRequest(workerName, messageType, request, responseParser, REQUEST_TIMEOUT)
                         .whenComplete((_, error) -> {
                             if (error != null) {
                                 outcome.completeExceptionally(addWorkerName(workerName, NyalaException.from(error)));

@@ -9,14 +9,15 @@ import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.rpc.Connection;
-import io.nyala.storage.StorageErrors;
 import io.nyala.storage.external.FileInspector.Inspection;
 import io.nyala.storage.external.SourceTree.SourceFile;
+import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.Inode;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ImportLink;
@@ -26,9 +27,8 @@ import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
 import io.nyala.storage.proto.SampleFooter;
 import io.nyala.storage.proto.TakeSourcesRequest;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
-import io.nyala.storage.write.WriteLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +58,7 @@ public final class ImportServer {
 
     private final Path importDirectory;
     private final Path checksumDirectory;
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaDirectory directory;
     private final ReplicaCopier copier;
     private final MovedSources movedSources;
@@ -79,7 +79,7 @@ public final class ImportServer {
     public ImportServer(
             Path importDirectory,
             Path checksumDirectory,
-            Peers peers,
+            ClusterServices services,
             ReplicaDirectory directory,
             ReplicaCopier copier,
             MovedSources movedSources,
@@ -88,7 +88,7 @@ public final class ImportServer {
         this.copier = copier;
         this.movedSources = movedSources;
         this.importDirectory = importDirectory;
-        this.peers = peers;
+        this.services = services;
         this.directory = directory;
         this.fileExecutor = fileExecutor;
     }
@@ -98,17 +98,17 @@ public final class ImportServer {
     }
 
     public void registerHandlers(Executor blockingExecutor) {
-        peers.transport().registerHandler(Peers.LIST_IMPORT_MESSAGE, message -> {
+        services.transport().registerHandler(ClusterServices.LIST_IMPORT_MESSAGE, message -> {
             ListImportRequest request = message.parsePayload(ListImportRequest.parser());
             message.respondWhenComplete(
                     CompletableFuture.supplyAsync(() -> listFiles(request, message.getConnection()), blockingExecutor));
         });
-        peers.transport().registerHandler(Peers.LINK_IMPORT_MESSAGE, message -> {
+        services.transport().registerHandler(ClusterServices.LINK_IMPORT_MESSAGE, message -> {
             LinkImportRequest request = message.parsePayload(LinkImportRequest.parser());
             message.respondWhenComplete(
                     CompletableFuture.supplyAsync(() -> linkFiles(request, message.getConnection()), blockingExecutor));
         });
-        peers.transport().registerHandler(Peers.TAKE_SOURCES_MESSAGE, message -> {
+        services.transport().registerHandler(ClusterServices.TAKE_SOURCES_MESSAGE, message -> {
             TakeSourcesRequest request = message.parsePayload(TakeSourcesRequest.parser());
             message.respondWhenComplete(CompletableFuture.supplyAsync(
                     () -> takeSources(request, message.getConnection()), blockingExecutor));

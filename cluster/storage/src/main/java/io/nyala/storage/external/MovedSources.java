@@ -4,11 +4,11 @@ import io.nyala.common.DurableFiles;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.state.Lineage;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -62,16 +62,16 @@ public final class MovedSources {
 
     private final Path importDirectory;
     private final Path stagingDirectory;
-    private final Peers peers;
+    private final ClusterServices services;
     private final Map<Long, Path> rootsByWriteId = new ConcurrentHashMap<>();
 
     /** The keys of rootsByWriteId whose sources are no longer being taken. */
     private final Set<Long> stagedWriteIds = ConcurrentHashMap.newKeySet();
 
-    public MovedSources(Path importDirectory, Peers peers) throws IOException {
+    public MovedSources(Path importDirectory, ClusterServices services) throws IOException {
         this.importDirectory = importDirectory;
-        this.peers = peers;
-        stagingDirectory = importDirectory.resolve(".moving-" + peers.getLocalName());
+        this.services = services;
+        stagingDirectory = importDirectory.resolve(".moving-" + services.getLocalName());
         if (Files.isDirectory(stagingDirectory)) {
             try (DirectoryStream<Path> paths = Files.newDirectoryStream(stagingDirectory, "[0-9]*[0-9]")) {
                 for (Path path : paths) {
@@ -86,7 +86,7 @@ public final class MovedSources {
 
     /** Deletes or returns the sources of the writes that have been closed, or that belong to a lost history. */
     public synchronized void finishClosedWrites() {
-        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
         Lineage lineage = ((MetadataState) snapshot).getLineage();
         LongSet closedWriteIds = new LongOpenHashSet();
         stagedWriteIds.stream()

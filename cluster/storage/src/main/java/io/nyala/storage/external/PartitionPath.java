@@ -2,8 +2,8 @@ package io.nyala.storage.external;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.Column;
-import io.nyala.vector.DataType;
+import io.nyala.metadata.column.Column;
+import io.nyala.vector.type.DataType;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

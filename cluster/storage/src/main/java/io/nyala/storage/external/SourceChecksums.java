@@ -1,6 +1,6 @@
 package io.nyala.storage.external;
 
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.storage.local.BlockChecksums;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

@@ -4,20 +4,19 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.FileAttributes;
-import io.nyala.metadata.FileCodec;
-import io.nyala.metadata.FileIds;
-import io.nyala.metadata.ImportedFiles;
-import io.nyala.metadata.NewFile;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.metadata.WriteStatistics;
-import io.nyala.storage.ImportOptions;
-import io.nyala.storage.ImportResult;
-import io.nyala.storage.StorageErrors;
+import io.nyala.metadata.codec.FileCodec;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.ImportedFiles;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.storage.external.PartitionPath.ValueParser;
+import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ImportLink;
@@ -26,12 +25,11 @@ import io.nyala.storage.proto.LinkImportRequest;
 import io.nyala.storage.proto.LinkImportResponse;
 import io.nyala.storage.proto.ListImportResponse;
 import io.nyala.storage.proto.TakeSourcesRequest;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.FileReplicator;
-import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaPlacement;
-import io.nyala.storage.write.WriteLayout;
-import io.nyala.vector.ValueCodec;
 import io.nyala.vector.Values;
+import io.nyala.vector.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -61,25 +59,30 @@ public final class TableImport {
         }
     }
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final FileReplicator replicator;
     private final TableMetadata table;
     private final long writeId;
     private final ValueParser parser;
     private final int minimumCount;
 
-    public TableImport(Peers peers, FileReplicator replicator, TableMetadata table, long writeId, ValueParser parser) {
-        this.peers = peers;
+    public TableImport(
+            ClusterServices services,
+            FileReplicator replicator,
+            TableMetadata table,
+            long writeId,
+            ValueParser parser) {
+        this.services = services;
         this.replicator = replicator;
         this.table = table;
         this.writeId = writeId;
         this.parser = parser;
-        minimumCount = peers.createPlacement().getMinimumCount();
+        minimumCount = services.createPlacement().getMinimumCount();
     }
 
     /** Blocks until every file is durable on enough workers. */
     public ImportResult importFiles(ImportOptions options) {
-        TreeListing listing = TreeListing.listImportedFiles(peers, options);
+        TreeListing listing = TreeListing.listImportedFiles(services, options);
         String path = listing.path();
         ColumnCoverage coverage = options.coverage();
         List<Candidate> candidates = mergeListings(listing.responsesByWorker());
@@ -94,7 +97,7 @@ public final class TableImport {
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;
         for (LinkImportResponse response : ImportRequests.sendRequests(
-                        peers, Peers.LINK_IMPORT_MESSAGE, requests, LinkImportResponse.parser())
+                        services, ClusterServices.LINK_IMPORT_MESSAGE, requests, LinkImportResponse.parser())
                 .values()) {
             response.getWarningsList().forEach(coverage.warningSink());
             statistics = statistics.mergeStatistics(FileCodec.decodeStatistics(response.getStatistics()));
@@ -157,7 +160,7 @@ public final class TableImport {
                                 .build());
             }
         });
-        ImportRequests.sendRequests(peers, Peers.TAKE_SOURCES_MESSAGE, requests, Acknowledgement.parser());
+        ImportRequests.sendRequests(services, ClusterServices.TAKE_SOURCES_MESSAGE, requests, Acknowledgement.parser());
     }
 
     private List<Candidate> mergeListings(Map<String, ListImportResponse> responses) {
@@ -187,7 +190,7 @@ public final class TableImport {
 
     /** If more workers than needed have a file, as with a shared mount, spreads the files over them. */
     private List<Candidate> limitHolders(List<Candidate> candidates, Set<String> workerNames) {
-        ReplicaPlacement placement = peers.createPlacement();
+        ReplicaPlacement placement = services.createPlacement();
         for (int index = 0; index < candidates.size(); index++) {
             List<String> holderNames = candidates.get(index).holderNames;
             if (holderNames.size() > placement.getTargetCount()) {
@@ -269,7 +272,7 @@ public final class TableImport {
     }
 
     private List<NewFile> addMissingReplicas(List<NewFile> files) {
-        int targetCount = Math.max(minimumCount, peers.createPlacement().getTargetCount());
+        int targetCount = Math.max(minimumCount, services.createPlacement().getTargetCount());
         Map<Boolean, List<NewFile>> filesByCompleteness = files.stream()
                 .collect(Collectors.partitioningBy(file -> file.workerNames().size() >= targetCount));
         List<NewFile> result = new ArrayList<>(filesByCompleteness.getOrDefault(true, List.of()));

@@ -4,17 +4,15 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.ImportedFiles;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
-import io.nyala.storage.ImportOptions;
-import io.nyala.storage.TreeDescription;
 import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
@@ -36,12 +34,12 @@ import java.util.stream.Stream;
  */
 public record TreeListing(String path, Map<String, ListImportResponse> responsesByWorker, boolean hasSkippedWorker) {
     /** Throws if the tree has no files, unless options ask for new ones and the path exists. */
-    static TreeListing listTree(Peers peers, ImportOptions options, ListImportRequest.Builder request) {
+    static TreeListing listTree(ClusterServices services, ImportOptions options, ListImportRequest.Builder request) {
         String path = normalizePath(options.path());
-        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
         Map<String, ListImportRequest> requests = new TreeMap<>();
         List<String> skippedNames = new ArrayList<>();
-        for (WorkerInfo worker : peers.membership().getView().getWorkers()) {
+        for (WorkerInfo worker : services.membership().getView().getWorkers()) {
             if (snapshot.getWorkerLifecycle(worker.name()) == WorkerLifecycle.REMOVED) {
                 continue;
             }
@@ -55,7 +53,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
                                 .build());
             }
         }
-        TreeListing listing = new TreeListing(path, requestListings(peers, requests), !skippedNames.isEmpty());
+        TreeListing listing = new TreeListing(path, requestListings(services, requests), !skippedNames.isEmpty());
         if (listing.hasSkippedWorker) {
             options.coverage()
                     .warningSink()
@@ -74,17 +72,17 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     }
 
     /** Lists, with their checksums, the files that an import with options adds. */
-    static TreeListing listImportedFiles(Peers peers, ImportOptions options) {
+    static TreeListing listImportedFiles(ClusterServices services, ImportOptions options) {
         ImportedFiles skippedFiles = options.skippedFiles();
         TreeListing listing =
-                listTree(peers, options, ListImportRequest.newBuilder().setSavesChecksums(skippedFiles != null));
+                listTree(services, options, ListImportRequest.newBuilder().setSavesChecksums(skippedFiles != null));
         return skippedFiles == null ? listing : listing.selectNewFiles(skippedFiles, options.isMove());
     }
 
     /** Reads only the footers of the files. */
-    public static TreeDescription describeTree(Peers peers, ImportOptions options) {
+    public static TreeDescription describeTree(ClusterServices services, ImportOptions options) {
         TreeListing listing = listTree(
-                peers,
+                services,
                 options,
                 ListImportRequest.newBuilder().setSkipsChecksums(true).setIncludesFooters(true));
         SortedMap<String, FileSchema> schemasByPath = new TreeMap<>();
@@ -140,8 +138,9 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     }
 
     private static Map<String, ListImportResponse> requestListings(
-            Peers peers, Map<String, ListImportRequest> requests) {
-        return ImportRequests.sendRequests(peers, Peers.LIST_IMPORT_MESSAGE, requests, ListImportResponse.parser());
+            ClusterServices services, Map<String, ListImportRequest> requests) {
+        return ImportRequests.sendRequests(
+                services, ClusterServices.LIST_IMPORT_MESSAGE, requests, ListImportResponse.parser());
     }
 
     private static NyalaException createChangedError(String filePath, String workerName) {

@@ -1,6 +1,6 @@
 package io.nyala.storage.local;
 
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.storage.proto.FileCopy;
 
 /**

@@ -2,16 +2,16 @@ package io.nyala.storage.maintenance;
 
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileAttributes;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.metadata.bounds.ClusteredColumns;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.manifest.ManifestEntry;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,18 +40,19 @@ final class BoundsMaintainer {
 
     private record Sample(long fileCount, List<Integer> clusteredIds) {}
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final FooterBounds footers;
     private final Map<Integer, Sample> samplesByTableId = new HashMap<>();
 
-    BoundsMaintainer(Peers peers, FooterBounds footers) {
-        this.peers = peers;
+    BoundsMaintainer(ClusterServices services, FooterBounds footers) {
+        this.services = services;
         this.footers = footers;
     }
 
     void runRound() {
-        List<Integer> tableIds =
-                peers.listMaintainedTables().stream().map(TableMetadata::getId).toList();
+        List<Integer> tableIds = services.listMaintainedTables().stream()
+                .map(TableMetadata::getId)
+                .toList();
         samplesByTableId.keySet().retainAll(Set.copyOf(tableIds));
         for (int tableId : tableIds) {
             try {
@@ -63,7 +64,8 @@ final class BoundsMaintainer {
     }
 
     private void maintainTable(int tableId) {
-        TableMetadata table = peers.metadata().getSnapshot().findTable(tableId).orElse(null);
+        TableMetadata table =
+                services.metadata().getSnapshot().findTable(tableId).orElse(null);
         if (table == null || table.getStatistics().fileCount() < MIN_FILE_COUNT) {
             return;
         }
@@ -78,7 +80,7 @@ final class BoundsMaintainer {
                         sample.clusteredIds().stream().filter(keptIds::contains).toList())) {
             keptIds = BoundColumns.chooseColumnIds(table);
         } else {
-            peers.metadata()
+            services.metadata()
                     .commitChanges(
                             List.of(BoundColumns.createPreference(tableId, sample.clusteredIds())), List.of(), false);
         }
@@ -103,8 +105,8 @@ final class BoundsMaintainer {
             }
             index -= manifest.getFileCount();
         }
-        List<FileAttributes> bounds =
-                footers.fetchBounds(peers.metadata().getSnapshot(), table, BoundColumns.listCandidates(table), files);
+        List<FileAttributes> bounds = footers.fetchBounds(
+                services.metadata().getSnapshot(), table, BoundColumns.listCandidates(table), files);
         List<ManifestEntry> entries = IntStream.range(0, files.size())
                 .mapToObj(fileIndex -> new ManifestEntry(files.get(fileIndex), bounds.get(fileIndex)))
                 .toList();
@@ -121,12 +123,12 @@ final class BoundsMaintainer {
         int[] fileIndexes = missing.stream().toArray();
         List<DataFile> files =
                 Arrays.stream(fileIndexes).mapToObj(manifest::getFile).toList();
-        List<FileAttributes> bounds = footers.fetchBounds(peers.metadata().getSnapshot(), table, columns, files);
+        List<FileAttributes> bounds = footers.fetchBounds(services.metadata().getSnapshot(), table, columns, files);
         List<FileAttributes> attributes = IntStream.range(0, fileIndexes.length)
                 .mapToObj(index -> BoundsCollector.mergeAttributes(
                         manifest.getAttributes(fileIndexes[index]), keptColumnIds, bounds.get(index)))
                 .toList();
-        peers.metadata()
+        services.metadata()
                 .commitChanges(
                         List.of(new Change.SetFileAttributes(
                                 table.getId(),
@@ -135,6 +137,6 @@ final class BoundsMaintainer {
                         List.of(),
                         false);
         Throttle.sleepFor(PAUSE_PER_FILE_AND_WORKER.multipliedBy((long) files.size()
-                * peers.membership().getView().getAvailableWorkers().size()));
+                * services.membership().getView().getAvailableWorkers().size()));
     }
 }

@@ -5,12 +5,12 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.NewFile;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.NewFile;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -32,11 +32,11 @@ import org.slf4j.LoggerFactory;
 final class CommitGuard {
     private static final Logger LOG = LoggerFactory.getLogger(CommitGuard.class);
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaCopier copier;
 
-    CommitGuard(Peers peers, ReplicaCopier copier) {
-        this.peers = peers;
+    CommitGuard(ClusterServices services, ReplicaCopier copier) {
+        this.services = services;
         this.copier = copier;
     }
 
@@ -47,7 +47,7 @@ final class CommitGuard {
      * @param initialViews the view from before each write began, by write id
      */
     void checkNewFiles(List<NewFile> files, Map<Long, MembershipView> initialViews, Duration timeout) {
-        MembershipView view = peers.membership().getView();
+        MembershipView view = services.membership().getView();
 
         Map<HolderGroup, Map<String, CompletableFuture<?>>> confirmations = new HashMap<>();
         groupFiles(files).forEach((group, groupFiles) -> {
@@ -68,7 +68,7 @@ final class CommitGuard {
      * their current incarnation, and adds those that do so.
      */
     void restoreFiles(Collection<NewFile> files, MembershipView initialView, Map<String, Long> confirmedIncarnations) {
-        MembershipView view = peers.membership().getView();
+        MembershipView view = services.membership().getView();
         for (WorkerInfo worker : view.getAvailableWorkers()) {
             String name = worker.name();
             if (!hasRunSince(initialView, view, name)
@@ -89,7 +89,7 @@ final class CommitGuard {
 
     /** Throws unless a remaining worker confirms the files of each replica set that removedNames belong to. */
     void checkRemoval(List<String> removedNames) {
-        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
         IntSet setIds = new IntOpenHashSet();
         removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
         FileLists.groupBySetId(FileLists.findFiles(snapshot, setIds, _ -> true)).forEach((setId, files) -> {
@@ -98,7 +98,7 @@ final class CommitGuard {
             for (String name : memberNames) {
                 if (!removedNames.contains(name)
                         && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED
-                        && peers.membership().getView().isAlive(name)) {
+                        && services.membership().getView().isAlive(name)) {
                     try {
                         Futures.awaitResult(copier.requestConfirmation(name, files, memberNames));
                         return;
@@ -161,7 +161,7 @@ final class CommitGuard {
     }
 
     private int getRequiredCount(HolderGroup group) {
-        return Math.min(group.names.size(), peers.createPlacement().getMinimumCount());
+        return Math.min(group.names.size(), services.createPlacement().getMinimumCount());
     }
 
     private static boolean hasRunSince(MembershipView initialView, MembershipView view, String name) {

@@ -1,10 +1,10 @@
 package io.nyala.storage.maintenance;
 
-import io.nyala.metadata.AttributeColumn;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
-import io.nyala.storage.write.SortOrder;
+import io.nyala.metadata.file.AttributeColumn;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.storage.layout.SortOrder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;

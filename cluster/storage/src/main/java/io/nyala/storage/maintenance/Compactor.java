@@ -3,22 +3,22 @@ package io.nyala.storage.maintenance;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.NewFile;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.storage.FileStore;
-import io.nyala.storage.StorageErrors;
+import io.nyala.storage.layout.SortOrder;
+import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.maintenance.CompactionPlanner.Merge;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.write.PendingFile;
-import io.nyala.storage.write.SortOrder;
 import io.nyala.storage.write.SortingWriter;
-import io.nyala.storage.write.WriteLayout;
 import io.nyala.vector.Batch;
 import java.io.IOException;
 import java.util.List;
@@ -32,22 +32,22 @@ import org.slf4j.LoggerFactory;
 final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final LongAdder mergedFileCount;
     private final FileStore store;
     private final SortingWriter sortingWriter;
     private final CompactionPlanner planner = new CompactionPlanner();
 
-    Compactor(Peers peers, FileStore store, SortingWriter sortingWriter, LongAdder mergedFileCount) {
+    Compactor(ClusterServices services, FileStore store, SortingWriter sortingWriter, LongAdder mergedFileCount) {
         this.sortingWriter = sortingWriter;
         this.mergedFileCount = mergedFileCount;
-        this.peers = peers;
+        this.services = services;
         this.store = store;
     }
 
     void runRound() {
-        for (Merge merge : planner.planRound(peers.listMaintainedTables())) {
-            MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+        for (Merge merge : planner.planRound(services.listMaintainedTables())) {
+            MetadataSnapshot snapshot = services.metadata().getSnapshot();
             try {
                 snapshot.findTable(merge.tableId()).ifPresent(table -> mergeFiles(snapshot, table, merge.files()));
             } catch (NyalaException e) {
@@ -66,18 +66,18 @@ final class Compactor {
         if (snapshot.getFileLocks().isAnyLocked(table.getId(), fileIds)) {
             return;
         }
-        long writeId = peers.metadata().beginWrite();
+        long writeId = services.metadata().beginWrite();
         List<NewFile> merged;
         try {
             merged = SortOrder.of(table).findColumns(table.getColumns()).isEmpty()
                     ? List.of(writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0)))
                     : writeSortedFiles(snapshot, table, files, writeId);
         } catch (IOException | RuntimeException e) {
-            peers.metadata().abortWrite(writeId);
+            services.metadata().abortWrite(writeId);
             throw StorageErrors.convertWriteError(e);
         }
 
-        peers.metadata()
+        services.metadata()
                 .commitChanges(
                         List.of(new Change.ReplaceFiles(table.getId(), fileIds, merged)), List.of(writeId), true);
         mergedFileCount.add(files.size());
@@ -118,7 +118,7 @@ final class Compactor {
 
     private OpenFile openFile(MetadataSnapshot snapshot, DataFile file) {
         List<String> holderNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames();
-        return holderNames.contains(peers.getLocalName())
+        return holderNames.contains(services.getLocalName())
                 ? store.openLocalFile(file)
                 : Futures.awaitResult(store.openRemoteFile(file, holderNames));
     }

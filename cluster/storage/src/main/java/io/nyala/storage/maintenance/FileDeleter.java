@@ -3,16 +3,16 @@ package io.nyala.storage.maintenance;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
-import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.FileIds;
-import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.storage.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.local.StorageErrors;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaPlacement;
@@ -43,7 +43,7 @@ final class FileDeleter {
 
     final LongAdder deletedCount = new LongAdder();
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaDirectory directory;
     private final ReplicaCopier copier;
     private final ReplicaPins pins;
@@ -53,13 +53,13 @@ final class FileDeleter {
     private volatile long unknownCount;
 
     FileDeleter(
-            Peers peers,
+            ClusterServices services,
             ReplicaDirectory directory,
             ReplicaCopier copier,
             ReplicaPins pins,
             Executor executor,
             MonotonicClock clock) {
-        this.peers = peers;
+        this.services = services;
         this.directory = directory;
         this.copier = copier;
         this.pins = pins;
@@ -72,7 +72,7 @@ final class FileDeleter {
         switch (deletion) {
             case FileDeletion.ClosedWrite write -> {
                 if (directory.containsWrite(write.writeId())) {
-                    MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+                    MetadataSnapshot snapshot = services.metadata().getSnapshot();
                     executor.execute(() -> deleteWhenDurable(
                             snapshot,
                             LongStream.of(directory.listFileIds(write.writeId()))
@@ -80,11 +80,11 @@ final class FileDeleter {
                 }
             }
             case FileDeletion.RemovedFiles removed -> {
-                MetadataSnapshot snapshot = peers.metadata().getSnapshot();
+                MetadataSnapshot snapshot = services.metadata().getSnapshot();
                 executor.execute(() -> deleteWhenDurable(snapshot, streamLocalFileIds(removed.manifests())));
             }
             case FileDeletion.ReleasedReplicas released -> {
-                if (released.workerName().equals(peers.getLocalName())) {
+                if (released.workerName().equals(services.getLocalName())) {
                     dueNanosByReleasedSetId.put(released.replicaSetId(), clock.getNanos());
                 }
             }
@@ -99,7 +99,7 @@ final class FileDeleter {
     void reclaimFiles() {
         long firstWriteId = claimDirectory();
         LongSet unreferencedIds = directory.copyFileIds();
-        MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
         IntSet storedSetIds = new IntOpenHashSet();
         for (Manifest manifest : FileLists.listManifests(snapshot)) {
             for (int index = 0; index < manifest.getFileCount(); index++) {
@@ -151,8 +151,9 @@ final class FileDeleter {
     /** Waits until the cluster has an id. Returns the least write id from which all local files are of this cluster. */
     private long claimDirectory() {
         while (true) {
-            long clusterId =
-                    ((MetadataState) peers.awaitCurrentSnapshot()).getLineage().getClusterId();
+            long clusterId = ((MetadataState) services.awaitCurrentSnapshot())
+                    .getLineage()
+                    .getClusterId();
             try {
                 if (clusterId != 0) {
                     return directory.claimForCluster(clusterId);
@@ -168,7 +169,7 @@ final class FileDeleter {
     private void deleteWhenDurable(MetadataSnapshot snapshot, LongStream fileIds) {
         long[] pendingIds = fileIds.toArray();
         if (pendingIds.length > 0) {
-            peers.metadata()
+            services.metadata()
                     .waitUntilDurable(snapshot)
                     .thenRunAsync(() -> LongStream.of(pendingIds).forEach(this::deleteFile), executor);
         }
@@ -185,7 +186,7 @@ final class FileDeleter {
     /** Returns false if it has to be called again. */
     private boolean deleteReleasedFiles(int setId) {
         // The record may be a replay from before a restart, since when this worker may have rejoined the set.
-        MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
         if (isSetRetained(snapshot, setId)) {
             return true;
         }
@@ -196,7 +197,7 @@ final class FileDeleter {
             return false;
         }
         for (FileIdentity file : files) {
-            MetadataSnapshot latest = peers.metadata().getSnapshot();
+            MetadataSnapshot latest = services.metadata().getSnapshot();
             if (isSetRetained(latest, setId)) {
                 return true;
             } else if (!pins.runUnlessPinned(latest.getReplicaSet(setId), () -> deleteFile(file.fileId()))) {
@@ -207,14 +208,14 @@ final class FileDeleter {
     }
 
     private boolean isSetRetained(MetadataSnapshot snapshot, int setId) {
-        return snapshot.getReplicaSet(setId).workerNames().contains(peers.getLocalName())
-                || snapshot.listReleasedWorkers(setId).contains(peers.getLocalName());
+        return snapshot.getReplicaSet(setId).workerNames().contains(services.getLocalName())
+                || snapshot.listReleasedWorkers(setId).contains(services.getLocalName());
     }
 
     /** Returns whether enough members of set confirm files. One that lacks a file may fetch it from this worker. */
     private boolean handOverFiles(List<FileIdentity> files, ReplicaSet set) {
         List<String> sourceNames = new ArrayList<>(set.workerNames());
-        sourceNames.add(peers.getLocalName());
+        sourceNames.add(services.getLocalName());
         int confirmedCount = 0;
         for (String name : set.workerNames()) {
             try {

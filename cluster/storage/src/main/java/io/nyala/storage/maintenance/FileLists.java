@@ -1,9 +1,9 @@
 package io.nyala.storage.maintenance;
 
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.storage.local.FileIdentity;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;

@@ -4,22 +4,22 @@ import com.google.protobuf.BytesValue;
 import io.nyala.common.Futures;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.FileAttributes;
-import io.nyala.metadata.FileCodec;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.FileCodec;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.local.OpenFile;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,14 +32,14 @@ import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
 /** Reads the bounds of stored files from their footers, on the workers that hold them. No row is read or moved. */
-record FooterBounds(Peers peers, FileStore store) {
+record FooterBounds(ClusterServices services, FileStore store) {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
     private record MappedFile(DataFile file, ColumnMapping mapping) {}
 
     /** @param executor runs tasks that block */
     void registerHandler(Executor executor) {
-        peers.transport().registerHandler(Peers.BOUNDS_MESSAGE, message -> {
+        services.transport().registerHandler(ClusterServices.BOUNDS_MESSAGE, message -> {
             BytesValue request = message.parsePayload(BytesValue.parser());
             message.respondWhenComplete(CompletableFuture.supplyAsync(() -> answerRequest(request), executor));
         });
@@ -60,9 +60,9 @@ record FooterBounds(Peers peers, FileStore store) {
                 request.writeFields(
                         file.fileId(), file.sizeBytes(), file.rowCount(), file.checksum(), new ColumnMapping(names));
             }
-            BytesValue response = Futures.awaitResult(peers.sendRequest(
+            BytesValue response = Futures.awaitResult(services.sendRequest(
                     holderName,
-                    Peers.BOUNDS_MESSAGE,
+                    ClusterServices.BOUNDS_MESSAGE,
                     BytesValue.of(request.toBytes()),
                     BytesValue.parser(),
                     REQUEST_TIMEOUT));
@@ -82,7 +82,7 @@ record FooterBounds(Peers peers, FileStore store) {
         Collections.shuffle(holderNames);
         return holderNames.stream()
                 .filter(name -> {
-                    WorkerInfo worker = peers.membership().getView().findWorker(name);
+                    WorkerInfo worker = services.membership().getView().findWorker(name);
                     return worker != null
                             && worker.state() != WorkerState.DEAD
                             && store.isReplicaConfirmed(worker, file);

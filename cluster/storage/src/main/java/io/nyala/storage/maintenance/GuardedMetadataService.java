@@ -3,13 +3,13 @@ package io.nyala.storage.maintenance;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
-import io.nyala.metadata.FileDeletion;
-import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.NewFile;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ public final class GuardedMetadataService implements MetadataService {
     /** The confirmations may take this fraction of a commit's timeout. */
     private static final int CONFIRMATION_TIMEOUT_DIVISOR = 3;
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final MetadataService delegate;
     private final CommitGuard guard;
     private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
@@ -36,10 +36,10 @@ public final class GuardedMetadataService implements MetadataService {
     /** The incarnation of each holder that has confirmed the announced files of a write, by write id. */
     private final Map<Long, Map<String, Long>> confirmationsByWriteId = new HashMap<>();
 
-    public GuardedMetadataService(Peers peers, ReplicaCopier copier) {
-        this.peers = peers;
-        delegate = peers.metadata();
-        guard = new CommitGuard(peers, copier);
+    public GuardedMetadataService(ClusterServices services, ReplicaCopier copier) {
+        this.services = services;
+        delegate = services.metadata();
+        guard = new CommitGuard(services, copier);
     }
 
     @Override
@@ -49,7 +49,7 @@ public final class GuardedMetadataService implements MetadataService {
 
     @Override
     public long beginWrite(boolean sync, Duration timeout) {
-        MembershipView view = peers.membership().getView();
+        MembershipView view = services.membership().getView();
         long writeId = delegate.beginWrite(sync, timeout);
         initialViewsByWriteId.put(writeId, view);
         return writeId;

@@ -3,14 +3,14 @@ package io.nyala.storage.maintenance;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
-import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
@@ -25,13 +25,13 @@ import org.slf4j.LoggerFactory;
  * An import of FeatureLevel.INITIAL may have linked every replica of a file to its source, which the user can overwrite.
  * One running member of the replica set replaces its link with a copy.
  */
-record LinkedReplicaCopier(Peers peers, ReplicaDirectory directory, ReplicaCopier copier) {
+record LinkedReplicaCopier(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier) {
     private static final Logger LOG = LoggerFactory.getLogger(LinkedReplicaCopier.class);
     private static final int BATCH_FILE_COUNT = 16;
 
     void copyLinkedReplicas() {
-        MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
-        IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
+        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
         for (Manifest manifest : FileLists.listManifests(snapshot)) {
             List<DataFile> files = FileLists.findFiles(manifest, setIds, snapshot::isInitialLevelFile).stream()
                     .filter(file -> isAssignedLocally(snapshot, file) && isHardLinked(file))
@@ -49,8 +49,8 @@ record LinkedReplicaCopier(Peers peers, ReplicaDirectory directory, ReplicaCopie
                 new ArrayList<>(snapshot.getReplicaSet(file.replicaSetId()).workerNames());
         Collections.rotate(names, Math.floorMod(file.fileId(), names.size()));
         return names.stream()
-                .takeWhile(name -> !name.equals(peers.getLocalName()))
-                .map(peers.membership().getView()::findWorker)
+                .takeWhile(name -> !name.equals(services.getLocalName()))
+                .map(services.membership().getView()::findWorker)
                 .allMatch(worker -> worker != null && worker.state() == WorkerState.DEAD);
     }
 
@@ -66,7 +66,7 @@ record LinkedReplicaCopier(Peers peers, ReplicaDirectory directory, ReplicaCopie
     /** A repair replaces an intact link with a copy, and fetches a changed one from another member. */
     private void copyFiles(List<FileIdentity> files, ReplicaSet set) {
         try {
-            Futures.awaitResult(copier.requestSetCopies(peers.getLocalName(), files, set, CopyMode.REPAIR));
+            Futures.awaitResult(copier.requestSetCopies(services.getLocalName(), files, set, CopyMode.REPAIR));
         } catch (NyalaException e) {
             LOG.warn("Could not copy replicas that are hard links to the sources of an import: {}", e.getMessage());
         }

@@ -2,11 +2,10 @@ package io.nyala.storage.maintenance;
 
 import io.nyala.common.MonotonicClock;
 import io.nyala.storage.FileStore;
-import io.nyala.storage.StorageConfig;
-import io.nyala.storage.StorageStatistics;
+import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaReports;
@@ -38,7 +37,7 @@ public final class Maintenance {
     }
 
     private final StorageConfig config;
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaDirectory directory;
     private final ExecutorService executor;
     private final SuspectReplicas suspects;
@@ -53,7 +52,7 @@ public final class Maintenance {
     /** @param executor starts a thread per task; shutting it down ends the loops */
     public Maintenance(
             StorageConfig config,
-            Peers peers,
+            ClusterServices services,
             ReplicaDirectory directory,
             ReplicaCopier copier,
             SuspectReplicas suspects,
@@ -63,18 +62,18 @@ public final class Maintenance {
         this.suspects = suspects;
         this.reports = reports;
         this.config = config;
-        this.peers = peers;
+        this.services = services;
         this.directory = directory;
         this.executor = executor;
-        linkCopier = new LinkedReplicaCopier(peers, directory, copier);
-        restorer = new ReplicaRestorer(peers, copier, suspects);
-        auditor = new ReplicaAuditor(peers, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
-        mover = new ReplicaSetMover(peers, copier, config.repairDelay(), MonotonicClock.SYSTEM);
-        deleter = new FileDeleter(peers, directory, copier, pins, executor, MonotonicClock.SYSTEM);
+        linkCopier = new LinkedReplicaCopier(services, directory, copier);
+        restorer = new ReplicaRestorer(services, copier, suspects);
+        auditor = new ReplicaAuditor(services, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
+        mover = new ReplicaSetMover(services, copier, config.repairDelay(), MonotonicClock.SYSTEM);
+        deleter = new FileDeleter(services, directory, copier, pins, executor, MonotonicClock.SYSTEM);
     }
 
     public void start(GuardedMetadataService committer) {
-        peers.metadata().setDeletionListener(deletion -> {
+        services.metadata().setDeletionListener(deletion -> {
             if (!executor.isShutdown()) {
                 deleter.submitDeletion(deletion);
             }
@@ -99,19 +98,19 @@ public final class Maintenance {
     }
 
     public void startCompaction(FileStore store, GuardedMetadataService committer, SortingWriter sortingWriter) {
-        FooterBounds footers = new FooterBounds(peers, store);
+        FooterBounds footers = new FooterBounds(services, store);
         footers.registerHandler(executor);
         startLoop(
                 "update of file bounds",
                 config.compactionDelay(),
                 config.compactionDelay(),
-                new BoundsMaintainer(peers, footers)::runRound);
+                new BoundsMaintainer(services, footers)::runRound);
         startLoop(
                 "compaction",
                 config.compactionDelay(),
                 config.compactionDelay(),
                 new Compactor(
-                        new Peers(peers.transport(), peers.membership(), committer),
+                        new ClusterServices(services.transport(), services.membership(), committer),
                         store,
                         sortingWriter,
                         mergedFileCount)::runRound);

@@ -1,10 +1,10 @@
 package io.nyala.storage.maintenance;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;

@@ -1,12 +1,12 @@
 package io.nyala.storage.maintenance;
 
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.Manifest;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -26,7 +26,7 @@ final class ReplicaAuditor {
 
     final LongAdder scrubbedCount = new LongAdder();
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaDirectory directory;
     private final SuspectReplicas suspects;
     private final Throttle throttle;
@@ -41,8 +41,8 @@ final class ReplicaAuditor {
     private boolean isSecondSearchDone;
 
     /** @param throttle limits the inventory and the scrub together */
-    ReplicaAuditor(Peers peers, ReplicaDirectory directory, SuspectReplicas suspects, Throttle throttle) {
-        this.peers = peers;
+    ReplicaAuditor(ClusterServices services, ReplicaDirectory directory, SuspectReplicas suspects, Throttle throttle) {
+        this.services = services;
         this.directory = directory;
         this.suspects = suspects;
         this.throttle = throttle;
@@ -57,11 +57,12 @@ final class ReplicaAuditor {
         boolean isSecondSearch = !isFirstSearch
                 && !isSecondSearchDone
                 && System.nanoTime() - firstSearchNanos >= SECOND_SEARCH_DELAY.toNanos();
-        MetadataSnapshot snapshot =
-                isFirstSearch ? peers.awaitCurrentSnapshot() : peers.metadata().getSnapshot();
+        MetadataSnapshot snapshot = isFirstSearch
+                ? services.awaitCurrentSnapshot()
+                : services.metadata().getSnapshot();
         firstSearchNanos = isFirstSearch ? System.nanoTime() : firstSearchNanos;
         if (earlierWriteIds.removeIf(snapshot::isWriteClosed) || isFirstSearch || isSecondSearch) {
-            IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
+            IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
             FileLists.findFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
                     .forEach(file -> suspects.addFile(file.fileId()));
         }
@@ -75,7 +76,7 @@ final class ReplicaAuditor {
 
     /** Compares the names and sizes on disk with the current metadata, slowly. */
     void takeInventory() {
-        findMissingRetiredFiles(peers.awaitCurrentSnapshot());
+        findMissingRetiredFiles(services.awaitCurrentSnapshot());
         checkAllReplicas(file -> {
             throttle.acquireBytes(Throttle.FILE_OVERHEAD_BYTES);
             return directory.hasRightSize(file);
@@ -98,7 +99,7 @@ final class ReplicaAuditor {
         if (snapshot.getVersion() == checkedVersion) {
             return;
         }
-        IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
+        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
         IntSet joinedIds = new IntOpenHashSet(setIds);
         joinedIds.removeIf(setId -> setId >= knownSetCount || knownSetIds.contains(setId));
         if (!joinedIds.isEmpty()) {
@@ -110,14 +111,14 @@ final class ReplicaAuditor {
     }
 
     private void findMissingRetiredFiles(MetadataSnapshot snapshot) {
-        IntSet setIds = FileLists.findSetIds(snapshot, peers.getLocalName());
+        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
         FileLists.findRetiredFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
                 .forEach(file -> suspects.addFile(file.fileId()));
     }
 
     private void checkAllReplicas(Predicate<FileIdentity> isIntact) {
-        MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
-        checkReplicas(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), isIntact);
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
+        checkReplicas(snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), isIntact);
     }
 
     private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<FileIdentity> isIntact) {

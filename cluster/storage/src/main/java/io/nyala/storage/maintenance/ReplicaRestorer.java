@@ -4,13 +4,13 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
-import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,14 +37,14 @@ final class ReplicaRestorer {
 
     final LongAdder restoredCount = new LongAdder();
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaCopier copier;
     private final SuspectReplicas suspects;
     private long retrySeconds = 1;
 
-    ReplicaRestorer(Peers peers, ReplicaCopier copier, SuspectReplicas suspects) {
+    ReplicaRestorer(ClusterServices services, ReplicaCopier copier, SuspectReplicas suspects) {
         this.suspects = suspects;
-        this.peers = peers;
+        this.services = services;
         this.copier = copier;
     }
 
@@ -53,9 +53,9 @@ final class ReplicaRestorer {
         boolean hasReport = suspects.awaitAddition(suspects.getFileCount() == 0 ? Long.MAX_VALUE : retrySeconds);
         retrySeconds = hasReport ? 1 : Math.min(2 * retrySeconds, MAX_RETRY_SECONDS);
         Set<Long> fileIds = suspects.copyFileIds();
-        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
-        List<DataFile> files =
-                FileLists.findFiles(snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), fileIds::contains);
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        List<DataFile> files = FileLists.findFiles(
+                snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), fileIds::contains);
         fileIds.removeAll(files.stream().map(DataFile::fileId).collect(Collectors.toSet()));
         List<String> errors = restoreInBatches(files, snapshot);
         if (!errors.isEmpty()) {
@@ -81,8 +81,8 @@ final class ReplicaRestorer {
      */
     private void restoreRetiredFiles(Set<Long> fileIds, MetadataSnapshot snapshot) {
         List<DataFile> files = FileLists.findRetiredFiles(
-                snapshot, FileLists.findSetIds(snapshot, peers.getLocalName()), fileIds::contains);
-        MembershipView view = peers.membership().getView();
+                snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), fileIds::contains);
+        MembershipView view = services.membership().getView();
         List<String> errors = restoreInBatches(files, snapshot);
         files.stream()
                 .filter(file -> !snapshot.getReplicaSet(file.replicaSetId()).workerNames().stream()
@@ -123,7 +123,7 @@ final class ReplicaRestorer {
                     .toList();
         }
         // The target of an unfinished move may have the last copy, and the metadata does not name it.
-        List<String> otherNames = peers.membership().getView().getAvailableWorkers().stream()
+        List<String> otherNames = services.membership().getView().getAvailableWorkers().stream()
                 .map(WorkerInfo::name)
                 .filter(name -> !sourceNames.contains(name))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -138,7 +138,10 @@ final class ReplicaRestorer {
     private List<String> copyFiles(List<DataFile> files, List<String> sourceNames) {
         try {
             Futures.awaitResult(copier.requestCopies(
-                    peers.getLocalName(), files.stream().map(FileIdentity::of).toList(), sourceNames, CopyMode.REPAIR));
+                    services.getLocalName(),
+                    files.stream().map(FileIdentity::of).toList(),
+                    sourceNames,
+                    CopyMode.REPAIR));
             files.forEach(file -> suspects.removeFile(file.fileId()));
             restoredCount.add(files.size());
             return List.of();

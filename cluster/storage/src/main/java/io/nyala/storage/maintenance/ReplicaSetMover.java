@@ -7,11 +7,11 @@ import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.maintenance.RepairPlanner.Move;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
-import io.nyala.storage.transfer.Peers;
 import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -40,18 +40,18 @@ final class ReplicaSetMover {
 
     final LongAdder movedSetCount = new LongAdder();
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaCopier copier;
     private final RepairPlanner planner;
     private final MonotonicClock clock;
     private final Map<String, Long> workerFailureNanos = new ConcurrentHashMap<>();
     private final Map<Integer, Long> setFailureNanos = new HashMap<>();
 
-    ReplicaSetMover(Peers peers, ReplicaCopier copier, Duration repairDelay, MonotonicClock clock) {
+    ReplicaSetMover(ClusterServices services, ReplicaCopier copier, Duration repairDelay, MonotonicClock clock) {
         this.clock = clock;
-        this.peers = peers;
+        this.services = services;
         this.copier = copier;
-        planner = new RepairPlanner(peers.getLocalName(), repairDelay, clock.getNanos());
+        planner = new RepairPlanner(services.getLocalName(), repairDelay, clock.getNanos());
     }
 
     /** Runs the moves that are due, several at a time, since they have different targets. */
@@ -83,8 +83,8 @@ final class ReplicaSetMover {
         long nowNanos = clock.getNanos();
         setFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > RETRY_NANOS);
         workerFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > 3 * RETRY_NANOS);
-        MetadataSnapshot snapshot = peers.metadata().getSnapshot();
-        MembershipView view = peers.membership().getView();
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        MembershipView view = services.membership().getView();
         List<Move> moves = new ArrayList<>(planner.planRepairs(snapshot, view, workerFailureNanos.keySet(), nowNanos));
         if (moves.isEmpty() && workerFailureNanos.isEmpty() && setFailureNanos.isEmpty()) {
             planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos)
@@ -104,12 +104,12 @@ final class ReplicaSetMover {
         // Without a new member, the remaining ones must confirm their replicas before another member is removed.
         List<String> targetNames = move.getAddedNames().isEmpty()
                 ? move.workerNames().stream()
-                        .filter(peers.membership().getView()::isAlive)
+                        .filter(services.membership().getView()::isAlive)
                         .toList()
                 : move.getAddedNames();
         LongSet copiedFileIds = new LongOpenHashSet();
         for (int attempt = 1; ; attempt++) {
-            MetadataSnapshot snapshot = peers.awaitCurrentSnapshot();
+            MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
             ReplicaSet set = snapshot.getReplicaSet(move.set().id());
             if (!set.workerNames().equals(move.set().workerNames())) {
                 return;
@@ -133,7 +133,7 @@ final class ReplicaSetMover {
             targetNames.forEach(targetName -> copyFiles(files, targetName, set, CopyMode.CONFIRMATION));
             try {
                 Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), move.workerNames());
-                peers.metadata().commitChanges(List.of(update), List.of(), true);
+                services.metadata().commitChanges(List.of(update), List.of(), true);
                 movedSetCount.increment();
                 LOG.info(
                         "Moved {} files from workers {} to {}",

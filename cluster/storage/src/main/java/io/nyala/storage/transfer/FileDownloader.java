@@ -9,12 +9,12 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Payloads;
-import io.nyala.storage.ReplicaFailureException;
-import io.nyala.storage.StorageErrors;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.ReplicaFailureException;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.proto.ReadRequest;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -46,11 +46,11 @@ public final class FileDownloader {
     /** A complete file in the temporary directory, not yet fsynced. */
     public record Download(Path path, BlockChecksums checksums) {}
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaDirectory directory;
 
-    public FileDownloader(Peers peers, ReplicaDirectory directory) {
-        this.peers = peers;
+    public FileDownloader(ClusterServices services, ReplicaDirectory directory) {
+        this.services = services;
         this.directory = directory;
     }
 
@@ -84,19 +84,20 @@ public final class FileDownloader {
         }
         throw Objects.requireNonNullElseGet(
                 failure,
-                () -> new ReplicaFailureException(peers.getLocalName(), file.fileId(), "no other worker has it", null));
+                () -> new ReplicaFailureException(
+                        services.getLocalName(), file.fileId(), "no other worker has it", null));
     }
 
     private void sortSources(List<String> sourceNames) {
-        MembershipView view = peers.membership().getView();
+        MembershipView view = services.membership().getView();
         sourceNames.sort(Comparator.comparingInt(name -> rankSource(view.findWorker(name))));
     }
 
     private boolean hasBetterSource(String lateName, List<String> otherNames) {
-        MembershipView view = peers.membership().getView();
+        MembershipView view = services.membership().getView();
         WorkerInfo lateWorker = view.findWorker(lateName);
         if (lateWorker != null) {
-            peers.membership().checkLatePeer(lateWorker);
+            services.membership().checkLatePeer(lateWorker);
         }
         return otherNames.stream().anyMatch(name -> rankSource(view.findWorker(name)) < rankSource(lateWorker));
     }
@@ -116,11 +117,11 @@ public final class FileDownloader {
         boolean isComplete = false;
         try {
             try (OutputStream output = Files.newOutputStream(path)) {
-                copyChunks(file, peers.getConnection(sourceName), output, throttle, shouldPostpone);
+                copyChunks(file, services.getConnection(sourceName), output, throttle, shouldPostpone);
             }
             BlockChecksums checksums = ChecksumFiles.computeChecksums(path);
             if (!checksums.matchesFile(file)) {
-                peers.getConnection(sourceName).send(Peers.SUSPECT_MESSAGE, createRequest(file, 0));
+                services.getConnection(sourceName).send(ClusterServices.SUSPECT_MESSAGE, createRequest(file, 0));
                 throw new NyalaException(SqlState.DATA_CORRUPTED, "its content does not match its checksum");
             }
             isComplete = true;
@@ -169,7 +170,7 @@ public final class FileDownloader {
 
     private static CompletableFuture<byte[]> requestChunk(Connection source, FileIdentity file, long position) {
         return source.request(
-                Peers.READ_MESSAGE,
+                ClusterServices.READ_MESSAGE,
                 Payloads.encode(createRequest(file, position)),
                 ByteBufUtil::getBytes,
                 CHUNK_TIMEOUT);

@@ -5,11 +5,11 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.FileIds;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.rpc.ConnectionClosedException;
-import io.nyala.storage.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.StorageErrors;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,13 +31,13 @@ public final class FileReplicator {
     /** The live targets that must time out, with no copy confirmed, until this worker counts as partitioned. */
     private static final int MAX_SILENT_COUNT = 2;
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaDirectory directory;
     private final ReplicaCopier copier;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_FILES, true);
 
-    public FileReplicator(Peers peers, ReplicaDirectory directory, ReplicaCopier copier) {
-        this.peers = peers;
+    public FileReplicator(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier) {
+        this.services = services;
         this.directory = directory;
         this.copier = copier;
     }
@@ -52,9 +52,9 @@ public final class FileReplicator {
             List<String> holderNames = addHolders(
                     startIndex,
                     List.of(),
-                    target ->
-                            copier.requestCopies(target, List.of(file), List.of(peers.getLocalName()), CopyMode.WRITE));
-            if (!holderNames.contains(peers.getLocalName())) {
+                    target -> copier.requestCopies(
+                            target, List.of(file), List.of(services.getLocalName()), CopyMode.WRITE));
+            if (!holderNames.contains(services.getLocalName())) {
                 directory.deleteFile(file.fileId());
             }
             return holderNames;
@@ -68,7 +68,7 @@ public final class FileReplicator {
     /** Copies files, all of which holderNames have fsynced, until they have enough replicas. Returns all holders. */
     public List<String> completeReplicas(List<FileIdentity> files, List<String> holderNames) {
         return addHolders(
-                peers.createPlacement()
+                services.createPlacement()
                         .findStartIndex(
                                 holderNames.getFirst(),
                                 HashCommon.murmurHash3(files.getFirst().fileId())),
@@ -81,12 +81,14 @@ public final class FileReplicator {
         List<String> holderNames = new ArrayList<>(initialNames);
         Map<String, NyalaException> failures = new LinkedHashMap<>();
         while (true) {
-            ReplicaPlacement placement = peers.createPlacement();
+            ReplicaPlacement placement = services.createPlacement();
             List<String> targetNames = placement.chooseWorkers(startIndex, holderNames, failures.keySet());
             long slowFailureCount = failures.values().stream()
                     .filter(failure -> failure.getSqlState() != SqlState.DISK_FULL)
                     .count();
-            if (targetNames.isEmpty() || slowFailureCount >= MAX_FAILURE_COUNT || isCutOff(holderNames, failures)) {
+            if (targetNames.isEmpty()
+                    || slowFailureCount >= MAX_FAILURE_COUNT
+                    || isPartitioned(holderNames, failures)) {
                 checkReplicaCount(holderNames.size(), placement.getMinimumCount(), failures);
                 return List.copyOf(holderNames);
             }
@@ -106,17 +108,17 @@ public final class FileReplicator {
         }
     }
 
-    private boolean isCutOff(List<String> holderNames, Map<String, NyalaException> failures) {
+    private boolean isPartitioned(List<String> holderNames, Map<String, NyalaException> failures) {
         long silentCount = failures.entrySet().stream()
                 .filter(failure -> failure.getValue() instanceof ConnectionClosedException closed
                         && closed.getReason() == ConnectionClosedException.Reason.SILENCE
                         && !isDead(failure.getKey()))
                 .count();
-        return silentCount >= MAX_SILENT_COUNT && holderNames.stream().allMatch(peers.getLocalName()::equals);
+        return silentCount >= MAX_SILENT_COUNT && holderNames.stream().allMatch(services.getLocalName()::equals);
     }
 
     private boolean isDead(String workerName) {
-        WorkerInfo worker = peers.membership().getView().findWorker(workerName);
+        WorkerInfo worker = services.membership().getView().findWorker(workerName);
         return worker == null || worker.state() == WorkerState.DEAD;
     }
 

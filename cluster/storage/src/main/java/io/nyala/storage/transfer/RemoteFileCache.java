@@ -1,11 +1,11 @@
 package io.nyala.storage.transfer;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.storage.ReplicaFailureException;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.local.ReplicaFailureException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,14 +3,14 @@ package io.nyala.storage.transfer;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.FileIds;
-import io.nyala.metadata.ReplicaSet;
-import io.nyala.storage.ReplicaFailureException;
-import io.nyala.storage.StorageConfig;
-import io.nyala.storage.StorageErrors;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.ReplicaFailureException;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.CopyRequest;
@@ -46,7 +46,7 @@ public final class ReplicaCopier {
     private static final int CONFIRMATION_FILE_COUNT = 1024;
     private static final long MIN_BYTES_PER_SECOND = 512 * 1024;
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final ReplicaDirectory directory;
     private final FileDownloader downloader;
     private final SuspectReplicas suspects;
@@ -61,7 +61,7 @@ public final class ReplicaCopier {
     /** @param executor runs tasks that block */
     public ReplicaCopier(
             StorageConfig config,
-            Peers peers,
+            ClusterServices services,
             ReplicaDirectory directory,
             SuspectReplicas suspects,
             ReplicaPins pins,
@@ -70,18 +70,18 @@ public final class ReplicaCopier {
         this.restoreSource = restoreSource;
         this.suspects = suspects;
         this.pins = pins;
-        this.peers = peers;
+        this.services = services;
         this.directory = directory;
         this.executor = executor;
-        downloader = new FileDownloader(peers, directory);
+        downloader = new FileDownloader(services, directory);
         reservedBytes = config.reservedBytes();
         repairThrottle = new Throttle(config.repairBytesPerSecond(), MIN_REPAIR_COST_BYTES);
     }
 
     public void registerHandler() {
-        peers.transport()
+        services.transport()
                 .registerHandler(
-                        Peers.COPY_MESSAGE,
+                        ClusterServices.COPY_MESSAGE,
                         message -> message.respondWhenComplete(startCopy(message.parsePayload(CopyRequest.parser()))));
     }
 
@@ -130,18 +130,19 @@ public final class ReplicaCopier {
             request.addFiles(file.encode());
             byteCount += file.sizeBytes() + Throttle.FILE_OVERHEAD_BYTES;
         }
-        if (targetName.equals(peers.getLocalName())) {
+        if (targetName.equals(services.getLocalName())) {
             return startCopy(request.build());
         }
         Duration timeout = (request.getIsRepair() ? BASE_REPAIR_TIMEOUT : BASE_COPY_TIMEOUT)
                 .plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
-        return peers.sendRequest(targetName, Peers.COPY_MESSAGE, request.build(), Acknowledgement.parser(), timeout);
+        return services.sendRequest(
+                targetName, ClusterServices.COPY_MESSAGE, request.build(), Acknowledgement.parser(), timeout);
     }
 
     /** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */
     public void checkFreeSpace(long byteCount) {
         if (directory.getUsableBytes() - byteCount < reservedBytes) {
-            throw new NyalaException(SqlState.DISK_FULL, "the disk of worker " + peers.getLocalName() + " is full");
+            throw new NyalaException(SqlState.DISK_FULL, "the disk of worker " + services.getLocalName() + " is full");
         }
     }
 
@@ -150,7 +151,7 @@ public final class ReplicaCopier {
      * applied, and would never remove the file.
      */
     public void checkWriteIsOpen(long fileId) throws IOException {
-        if (peers.metadata().getSnapshot().isWriteClosed(FileIds.getWriteId(fileId))) {
+        if (services.metadata().getSnapshot().isWriteClosed(FileIds.getWriteId(fileId))) {
             directory.deleteFile(fileId);
             throw new NyalaException(SqlState.QUERY_CANCELED, "the write was aborted");
         }

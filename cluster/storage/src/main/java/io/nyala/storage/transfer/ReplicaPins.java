@@ -2,7 +2,7 @@ package io.nyala.storage.transfer;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
-import io.nyala.metadata.ReplicaSet;
+import io.nyala.metadata.file.ReplicaSet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tracks which replicas each worker has confirmed since its last start. Every worker subscribes to every other one over
  * their control connection. A report is valid for as long as that connection is open, so it never outlives its sender's
- * process. Thread-safe; the mutable state is confined to the scheduler.
+ * process. Thread-safe; the mutable state is confined to the control loop.
  */
 public final class ReplicaReports {
     /** A worker with more suspect replicas confirms none, which bounds the size of a report. */
@@ -40,31 +40,31 @@ public final class ReplicaReports {
             Connection connection,
             @Nullable LongSet suspectFileIds) {}
 
-    private final Peers peers;
+    private final ClusterServices services;
     private final SuspectReplicas suspects;
     private final Map<String, Subscription> subscriptionsByName = new ConcurrentHashMap<>();
     private final Set<Connection> subscribers = new HashSet<>();
     private ReplicaReport publishedReport = ReplicaReport.getDefaultInstance();
     private volatile boolean isDiskChecked;
 
-    public ReplicaReports(Peers peers, SuspectReplicas suspects) {
-        this.peers = peers;
+    public ReplicaReports(ClusterServices services, SuspectReplicas suspects) {
+        this.services = services;
         this.suspects = suspects;
     }
 
     /** Returns the registrations that keep the reports current. */
     public List<Registration> start() {
-        RpcTransport transport = peers.transport();
-        transport.registerHandler(Peers.SUBSCRIBE_MESSAGE, message -> {
+        RpcTransport transport = services.transport();
+        transport.registerHandler(ClusterServices.SUBSCRIBE_MESSAGE, message -> {
             subscribers.add(message.getConnection());
-            message.getConnection().send(Peers.REPORT_MESSAGE, publishedReport);
+            message.getConnection().send(ClusterServices.REPORT_MESSAGE, publishedReport);
             message.respond(Acknowledgement.getDefaultInstance());
         });
-        transport.registerHandler(Peers.REPORT_MESSAGE, this::handleReport);
+        transport.registerHandler(ClusterServices.REPORT_MESSAGE, this::handleReport);
         return List.of(
-                peers.membership().addListener(this::subscribeToWorkers),
-                transport.getScheduler().scheduleRepeating(UPDATE_INTERVAL, () -> {
-                    subscribeToWorkers(peers.membership().getView());
+                services.membership().addListener(this::subscribeToWorkers),
+                transport.getControlLoop().scheduleRepeating(UPDATE_INTERVAL, () -> {
+                    subscribeToWorkers(services.membership().getView());
                     publishReport();
                 }));
     }
@@ -79,12 +79,12 @@ public final class ReplicaReports {
 
     /** Sends a change of the suspect replicas now, instead of within UPDATE_INTERVAL. */
     public void schedulePublication() {
-        peers.transport().getScheduler().execute(this::publishReport);
+        services.transport().getControlLoop().execute(this::publishReport);
     }
 
     /** @param worker a member of the replica set of the file */
     public boolean isReplicaConfirmed(WorkerInfo worker, long fileId) {
-        if (worker.name().equals(peers.getLocalName())) {
+        if (worker.name().equals(services.getLocalName())) {
             return isDiskChecked && !suspects.containsFile(fileId);
         }
         Subscription subscription = subscriptionsByName.get(worker.name());
@@ -99,7 +99,7 @@ public final class ReplicaReports {
         for (WorkerInfo worker : view.getWorkers()) {
             Subscription existing = subscriptionsByName.get(worker.name());
             if (worker.state() == WorkerState.ALIVE
-                    && !worker.name().equals(peers.getLocalName())
+                    && !worker.name().equals(services.getLocalName())
                     && (existing == null
                             || existing.incarnation != worker.incarnation()
                             || !existing.connection.isOpen())) {
@@ -109,12 +109,12 @@ public final class ReplicaReports {
     }
 
     private void subscribeToWorker(WorkerInfo worker) {
-        Connection connection = worker.getConnection(peers.transport(), Lane.CONTROL);
+        Connection connection = worker.getConnection(services.transport(), Lane.CONTROL);
         Subscription subscription = new Subscription(worker.incarnation(), connection, null);
         subscriptionsByName.put(worker.name(), subscription);
         connection
                 .request(
-                        Peers.SUBSCRIBE_MESSAGE,
+                        ClusterServices.SUBSCRIBE_MESSAGE,
                         Acknowledgement.getDefaultInstance(),
                         Acknowledgement.parser(),
                         SUBSCRIBE_TIMEOUT)
@@ -136,7 +136,7 @@ public final class ReplicaReports {
     }
 
     private void publishReport() {
-        peers.transport().getScheduler().checkInLoop();
+        services.transport().getControlLoop().checkInLoop();
         ReplicaReport.Builder builder = ReplicaReport.newBuilder();
         if (isDiskChecked && suspects.getFileCount() <= MAX_SUSPECT_COUNT) {
             builder.setIsComplete(true).addAllSuspectFileIds(new TreeSet<>(suspects.copyFileIds()));
@@ -145,7 +145,7 @@ public final class ReplicaReports {
         subscribers.removeIf(connection -> !connection.isOpen());
         if (!report.equals(publishedReport)) {
             publishedReport = report;
-            subscribers.forEach(connection -> connection.send(Peers.REPORT_MESSAGE, report));
+            subscribers.forEach(connection -> connection.send(ClusterServices.REPORT_MESSAGE, report));
         }
     }
 }

@@ -21,12 +21,12 @@ import java.util.function.LongConsumer;
 public record ReplicaServer(ReplicaDirectory directory, LongConsumer suspectListener) {
     /** @param executor runs tasks that block */
     public void registerHandlers(RpcTransport transport, Executor executor) {
-        transport.registerHandler(Peers.READ_MESSAGE, message -> {
+        transport.registerHandler(ClusterServices.READ_MESSAGE, message -> {
             ReadRequest request = message.parsePayload(ReadRequest.parser());
             executor.execute(() -> serveRange(request, message));
         });
         transport.registerHandler(
-                Peers.SUSPECT_MESSAGE,
+                ClusterServices.SUSPECT_MESSAGE,
                 message -> suspectListener.accept(
                         message.parsePayload(ReadRequest.parser()).getFileId()));
     }

@@ -56,7 +56,7 @@ public final class RestoreSource {
         RestoreSourceResponse response = RestoreSourceResponse.newBuilder()
                 .setDirectory(Files.exists(file) ? Files.readString(file).replaceFirst("\n$", "") : "")
                 .build();
-        transport.registerHandler(Peers.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
+        transport.registerHandler(ClusterServices.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
     }
 
     /** Blocks. The content of the result is not verified. */
@@ -81,7 +81,7 @@ public final class RestoreSource {
             return Futures.awaitResult(transport
                             .getConnection(address, Lane.CONTROL)
                             .request(
-                                    Peers.RESTORE_SOURCE_MESSAGE,
+                                    ClusterServices.RESTORE_SOURCE_MESSAGE,
                                     Acknowledgement.getDefaultInstance(),
                                     RestoreSourceResponse.parser(),
                                     REQUEST_TIMEOUT))

@@ -1,11 +1,12 @@
 package io.nyala.storage.write;
 
-import io.nyala.metadata.Column;
+import io.nyala.metadata.column.Column;
+import io.nyala.storage.layout.WriteLayout;
 import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

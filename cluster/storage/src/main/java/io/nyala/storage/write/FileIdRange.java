@@ -3,7 +3,7 @@ package io.nyala.storage.write;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.FileIds;
+import io.nyala.metadata.file.FileIds;
 
 /** Hands out the file ids of one write with the sequence numbers firstSequence to endSequence - 1. Thread-safe. */
 public final class FileIdRange {

@@ -1,11 +1,12 @@
 package io.nyala.storage.write;
 
-import io.nyala.metadata.Column;
-import io.nyala.metadata.FileAttributes;
 import io.nyala.metadata.bounds.BoundsCollector;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.FileAttributes;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.parquet.write.PageCompression;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.storage.layout.WriteLayout;
 import io.nyala.vector.Batch;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.nyala.storage.write;
 
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

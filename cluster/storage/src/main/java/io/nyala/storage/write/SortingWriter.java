@@ -1,7 +1,7 @@
 package io.nyala.storage.write;
 
-import io.nyala.metadata.NewFile;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.Batch;
 import java.util.List;
 

@@ -8,7 +8,7 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +32,8 @@ class BackupCopierTest {
             new BackupServer(worker.directory(), worker.suspects())
                     .registerHandler(worker.transport(), Thread::startVirtualThread);
         }
-        Peers peers = workers.getWorker("a").peers();
-        copier = new BackupCopier(peers.transport(), peers.membership()::getView, backup, false);
+        ClusterServices services = workers.getWorker("a").services();
+        copier = new BackupCopier(services.transport(), services.membership()::getView, backup, false);
     }
 
     @AfterEach

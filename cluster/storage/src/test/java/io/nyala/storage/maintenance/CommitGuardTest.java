@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.FileIds;
-import io.nyala.metadata.NewFile;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.storage.TestWorkers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +28,7 @@ class CommitGuardTest {
     CommitGuardTest(@TempDir Path root) {
         workers = new TestWorkers(root, "a", "b", "c", "d");
         metadata = new GuardedMetadataService(
-                workers.getWorker("d").peers(), workers.getWorker("d").copier());
+                workers.getWorker("d").services(), workers.getWorker("d").copier());
     }
 
     @AfterEach

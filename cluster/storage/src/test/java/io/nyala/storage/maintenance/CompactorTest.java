@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.nyala.metadata.Change;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.LocalFileStore;
 import io.nyala.storage.TestWorkers;
+import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.write.FileIdRange;
 import io.nyala.storage.write.TableWriter;
-import io.nyala.storage.write.WriteLayout;
 import io.nyala.vector.Batch;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
@@ -90,7 +90,10 @@ class CompactorTest {
 
     private Compactor createCompactor() {
         return new Compactor(
-                workers.getWorker("a").peers(), store, (_, _, _) -> fail("the table has no SORT BY"), mergedFileCount);
+                workers.getWorker("a").services(),
+                store,
+                (_, _, _) -> fail("the table has no SORT BY"),
+                mergedFileCount);
     }
 
     private void insertRow(long id) {
@@ -99,7 +102,7 @@ class CompactorTest {
             writer.appendBatch(new Batch(new Vector[] {new LongVector(new long[] {id}, null, 1)}, 1));
             TableWriter.Result result = awaitResult(writer.finishWrite());
             Change change = new Change.AddFiles(TestWorkers.TABLE_ID, result.files(), result.statistics());
-            workers.getWorker("a").peers().metadata().commitChanges(List.of(change), List.of(writeId), true);
+            workers.getWorker("a").services().metadata().commitChanges(List.of(change), List.of(writeId), true);
         }
     }
 

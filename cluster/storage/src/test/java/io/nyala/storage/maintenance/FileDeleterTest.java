@@ -39,7 +39,7 @@ class FileDeleterTest {
         long openId = workers.storeFile(workers.beginWrite(), "c").fileId();
         long abortedWriteId = workers.beginWrite();
         workers.storeFile(abortedWriteId, "c");
-        workers.getWorker("c").peers().metadata().abortWrite(abortedWriteId);
+        workers.getWorker("c").services().metadata().abortWrite(abortedWriteId);
         assertThat(workers.findHolders(droppedId)).contains("c");
 
         workers.purgeRetired().forEach(createDeleter()::submitDeletion);
@@ -163,7 +163,7 @@ class FileDeleterTest {
     void keepsTheFilesThatAnotherClusterLeftInTheDirectory() throws IOException {
         workers.getWorker("c").directory().claimForCluster(99);
         long writeId = workers.beginWrite();
-        workers.getWorker("c").peers().metadata().abortWrite(writeId);
+        workers.getWorker("c").services().metadata().abortWrite(writeId);
         long foreignId = workers.storeFile(writeId, "c").fileId();
         workers.killWorker("c");
         workers.startWorker("c");
@@ -181,6 +181,11 @@ class FileDeleterTest {
     private FileDeleter createDeleter() {
         TestWorkers.Worker worker = workers.getWorker("c");
         return new FileDeleter(
-                worker.peers(), worker.directory(), worker.copier(), worker.pins(), Runnable::run, workers.getClock());
+                worker.services(),
+                worker.directory(),
+                worker.copier(),
+                worker.pins(),
+                Runnable::run,
+                workers.getClock());
     }
 }

@@ -47,7 +47,7 @@ class ReplicaRestorerTest {
         TestWorkers.Worker worker = workers.getWorker("a");
         worker.suspects().addFile(fileId);
 
-        new ReplicaRestorer(worker.peers(), worker.copier(), worker.suspects()).restoreReplicas();
+        new ReplicaRestorer(worker.services(), worker.copier(), worker.suspects()).restoreReplicas();
 
         assertThat(workers.findHolders(fileId)).containsExactly("a", "c");
     }

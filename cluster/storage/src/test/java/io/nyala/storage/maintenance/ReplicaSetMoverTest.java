@@ -106,6 +106,6 @@ class ReplicaSetMoverTest {
 
     private ReplicaSetMover createMover(Duration repairDelay) {
         TestWorkers.Worker worker = workers.getWorker("a");
-        return new ReplicaSetMover(worker.peers(), worker.copier(), repairDelay, workers.getClock());
+        return new ReplicaSetMover(worker.services(), worker.copier(), repairDelay, workers.getClock());
     }
 }

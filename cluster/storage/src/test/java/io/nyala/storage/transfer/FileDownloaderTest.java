@@ -9,15 +9,15 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.NewFile;
-import io.nyala.rpc.NettyTransport;
+import io.nyala.metadata.file.NewFile;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.TransportConfig;
-import io.nyala.storage.ReplicaFailureException;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.ReplicaFailureException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -29,9 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 class FileDownloaderTest {
     @Test
     void aSourceThatIsNotRunningIsAConnectionFailure(@TempDir Path root) throws IOException {
-        Peers peers = new Peers(
+        ClusterServices services = new ClusterServices(
                 createFake(RpcTransport.class), createFake(MembershipService.class), createFake(MetadataService.class));
-        FileDownloader downloader = new FileDownloader(peers, new ReplicaDirectory(root));
+        FileDownloader downloader = new FileDownloader(services, new ReplicaDirectory(root));
 
         assertThatThrownBy(() -> downloader.downloadFile(new FileIdentity(1, 1, 1), List.of("w1"), Throttle.UNLIMITED))
                 .isInstanceOf(ReplicaFailureException.class)
@@ -49,20 +49,20 @@ class FileDownloaderTest {
             RpcTransport intact = workers.getWorker("intact").transport();
             workers.putInfo(createInfo(silent, false));
             workers.putInfo(createInfo(intact, true));
-            silent.registerHandler(Peers.READ_MESSAGE, _ -> {
+            silent.registerHandler(ClusterServices.READ_MESSAGE, _ -> {
                 workers.putInfo(createInfo(silent, true));
                 workers.putInfo(createInfo(intact, false));
             });
 
             TestWorkers.Worker reader = workers.getWorker("reader");
-            FileDownloader.Download download = new FileDownloader(reader.peers(), reader.directory())
+            FileDownloader.Download download = new FileDownloader(reader.services(), reader.directory())
                     .downloadFile(
                             new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()),
                             List.of("silent", "intact"),
                             Throttle.UNLIMITED);
 
             assertThat(download.path()).hasContent("content of write 7");
-            assertThat(silent.getReceivedBytes(Peers.READ_MESSAGE)).isPositive();
+            assertThat(silent.getReceivedBytes(ClusterServices.READ_MESSAGE)).isPositive();
         }
     }
 

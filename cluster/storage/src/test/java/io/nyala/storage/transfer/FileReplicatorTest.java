@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.SqlState;
-import io.nyala.metadata.NewFile;
+import io.nyala.metadata.file.NewFile;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
 import java.nio.file.Path;
@@ -63,7 +63,7 @@ class FileReplicatorTest {
 
     @Test
     void failsForAnAbortedWrite() {
-        workers.getWorker("a").peers().metadata().abortWrite(writeId);
+        workers.getWorker("a").services().metadata().abortWrite(writeId);
         assertThatThrownBy(this::replicateFile).hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
     }
 
@@ -73,7 +73,7 @@ class FileReplicatorTest {
 
     private List<String> replicateFile() {
         TestWorkers.Worker source = workers.getWorker("a");
-        return new FileReplicator(source.peers(), source.directory(), source.copier())
+        return new FileReplicator(source.services(), source.directory(), source.copier())
                 .completeReplicas(
                         List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum())), List.of("a"));
     }

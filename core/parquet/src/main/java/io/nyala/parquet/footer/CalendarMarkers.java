@@ -2,7 +2,7 @@ package io.nyala.parquet.footer;
 
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -21,7 +21,7 @@ final class CalendarMarkers {
     static ScalarType applyMarkers(ScalarType scalar, Map<String, String> metadata) {
         String sparkVersion = String.valueOf(metadata.get(SPARK_PREFIX + "version"));
         boolean isHybrid;
-        if (scalar.format() == ValueFormat.INT96_TIMESTAMP) {
+        if (scalar.format() == PhysicalFormat.INT96_TIMESTAMP) {
             isHybrid = metadata.containsKey(SPARK_PREFIX + "legacyINT96")
                     || sparkVersion.matches("([12]|3\\.0)\\..*")
                     || hasHiveMarker(metadata);

@@ -2,8 +2,8 @@ package io.nyala.parquet.footer;
 
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
-import io.nyala.vector.DataType;
-import io.nyala.vector.Names;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Names;
 import java.time.ZoneId;
 import java.util.List;
 import org.apache.parquet.format.Type;
@@ -45,7 +45,7 @@ public sealed interface FileColumn {
 
         default boolean isAlwaysNull() {
             return this instanceof Absent
-                    || (this instanceof Leaf leaf && leaf.scalar.format == ValueFormat.ALWAYS_NULL);
+                    || (this instanceof Leaf leaf && leaf.scalar.format == PhysicalFormat.ALWAYS_NULL);
         }
 
         /** Returns at least one leaf. */
@@ -120,11 +120,11 @@ public sealed interface FileColumn {
     record ScalarType(
             Type physicalType,
             int valueBytes,
-            ValueFormat format,
+            PhysicalFormat format,
             DataType type,
             int decimalScale,
             @Nullable ZoneId hybridCalendarZone) {
-        ScalarType(Type physicalType, int valueBytes, ValueFormat format, DataType type, int decimalScale) {
+        ScalarType(Type physicalType, int valueBytes, PhysicalFormat format, DataType type, int decimalScale) {
             this(physicalType, valueBytes, format, type, decimalScale, null);
         }
 

@@ -78,8 +78,8 @@ public final class FooterParser {
     private static boolean isSigned(FileColumn.ScalarType scalar) {
         return scalar.physicalType() != Type.BYTE_ARRAY
                 && scalar.physicalType() != Type.FIXED_LEN_BYTE_ARRAY
-                && scalar.format() != ValueFormat.UNSIGNED_32
-                && scalar.format() != ValueFormat.UNSIGNED_64;
+                && scalar.format() != PhysicalFormat.UNSIGNED_32
+                && scalar.format() != PhysicalFormat.UNSIGNED_64;
     }
 
     private static void checkUnencrypted(boolean isEncrypted) {

@@ -1,12 +1,12 @@
 package io.nyala.parquet.footer;
 
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
-import static io.nyala.parquet.footer.ValueFormat.NATIVE;
+import static io.nyala.parquet.footer.PhysicalFormat.NATIVE;
 
 import io.nyala.parquet.FormatExtensions;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
@@ -39,9 +39,9 @@ final class LogicalTypes {
     static @Nullable ScalarType resolveType(SchemaElement element, @Nullable String extension) {
         LogicalTypes types = new LogicalTypes(element);
         if (FormatExtensions.NUMERIC_TEXT.equals(extension)) {
-            return types.createType(Type.BYTE_ARRAY, ValueFormat.NUMERIC_TEXT, DataType.NUMERIC);
+            return types.createType(Type.BYTE_ARRAY, PhysicalFormat.NUMERIC_TEXT, DataType.NUMERIC);
         } else if (FormatExtensions.INTERVAL_16.equals(extension)) {
-            return types.createFixedType(16, ValueFormat.INTERVAL_16, DataType.INTERVAL);
+            return types.createFixedType(16, PhysicalFormat.INTERVAL_16, DataType.INTERVAL);
         } else if (FormatExtensions.JSONB.equals(extension)) {
             return types.createType(Type.BYTE_ARRAY, NATIVE, DataType.of(TypeKind.JSONB));
         }
@@ -64,7 +64,7 @@ final class LogicalTypes {
             case DOUBLE -> DataType.DOUBLE;
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> DataType.BYTEA;
         };
-        return createType(physicalType, physicalType == Type.INT96 ? ValueFormat.INT96_TIMESTAMP : NATIVE, type);
+        return createType(physicalType, physicalType == Type.INT96 ? PhysicalFormat.INT96_TIMESTAMP : NATIVE, type);
     }
 
     private @Nullable ScalarType resolveLogicalType(LogicalType type) {
@@ -82,9 +82,9 @@ final class LogicalTypes {
                         getUnitFormat(type.getTIMESTAMP().getUnit()),
                         type.getTIMESTAMP().isIsAdjustedToUTC() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP);
             case INTEGER -> createInteger(type.getINTEGER());
-            case UUID -> createFixedType(16, ValueFormat.UUID, DataType.of(TypeKind.UUID));
-            case FLOAT16 -> createFixedType(2, ValueFormat.FLOAT_16, DataType.REAL);
-            case UNKNOWN -> createType(physicalType, ValueFormat.ALWAYS_NULL, DataType.TEXT);
+            case UUID -> createFixedType(16, PhysicalFormat.UUID, DataType.of(TypeKind.UUID));
+            case FLOAT16 -> createFixedType(2, PhysicalFormat.FLOAT_16, DataType.REAL);
+            case UNKNOWN -> createType(physicalType, PhysicalFormat.ALWAYS_NULL, DataType.TEXT);
             case null, default -> null;
         };
     }
@@ -96,30 +96,30 @@ final class LogicalTypes {
             case BSON -> createType(Type.BYTE_ARRAY, NATIVE, DataType.BYTEA);
             case DECIMAL -> createDecimal(element.getPrecision(), element.getScale());
             case DATE -> createType(Type.INT32, NATIVE, DataType.DATE);
-            case TIME_MILLIS -> createTime(ValueFormat.MILLISECONDS);
+            case TIME_MILLIS -> createTime(PhysicalFormat.MILLISECONDS);
             case TIME_MICROS -> createTime(NATIVE);
-            case TIMESTAMP_MILLIS -> createType(Type.INT64, ValueFormat.MILLISECONDS, DataType.TIMESTAMPTZ);
+            case TIMESTAMP_MILLIS -> createType(Type.INT64, PhysicalFormat.MILLISECONDS, DataType.TIMESTAMPTZ);
             case TIMESTAMP_MICROS -> createType(Type.INT64, NATIVE, DataType.TIMESTAMPTZ);
             case INT_8, UINT_8, INT_16 -> createInteger(new IntType((byte) 16, true));
             case UINT_16, INT_32 -> createInteger(new IntType((byte) 32, true));
             case UINT_32 -> createInteger(new IntType((byte) 32, false));
             case INT_64 -> createInteger(new IntType((byte) 64, true));
             case UINT_64 -> createInteger(new IntType((byte) 64, false));
-            case INTERVAL -> createFixedType(12, ValueFormat.INTERVAL_12, DataType.INTERVAL);
+            case INTERVAL -> createFixedType(12, PhysicalFormat.INTERVAL_12, DataType.INTERVAL);
             case MAP, MAP_KEY_VALUE, LIST -> null;
         };
     }
 
-    private static ValueFormat getUnitFormat(TimeUnit unit) {
+    private static PhysicalFormat getUnitFormat(TimeUnit unit) {
         checkFormat(unit.isSet(), "a time unit is unknown");
         if (unit.isSetMICROS()) {
             return NATIVE;
         }
-        return unit.isSetMILLIS() ? ValueFormat.MILLISECONDS : ValueFormat.NANOSECONDS;
+        return unit.isSetMILLIS() ? PhysicalFormat.MILLISECONDS : PhysicalFormat.NANOSECONDS;
     }
 
-    private @Nullable ScalarType createTime(ValueFormat format) {
-        return createType(format == ValueFormat.MILLISECONDS ? Type.INT32 : Type.INT64, format, DataType.TIME);
+    private @Nullable ScalarType createTime(PhysicalFormat format) {
+        return createType(format == PhysicalFormat.MILLISECONDS ? Type.INT32 : Type.INT64, format, DataType.TIME);
     }
 
     private @Nullable ScalarType createInteger(IntType type) {
@@ -130,11 +130,11 @@ final class LogicalTypes {
             case 32 ->
                 isSigned
                         ? createType(Type.INT32, NATIVE, DataType.INTEGER)
-                        : createType(Type.INT32, ValueFormat.UNSIGNED_32, DataType.BIGINT);
+                        : createType(Type.INT32, PhysicalFormat.UNSIGNED_32, DataType.BIGINT);
             case 64 ->
                 isSigned
                         ? createType(Type.INT64, NATIVE, DataType.BIGINT)
-                        : createType(Type.INT64, ValueFormat.UNSIGNED_64, DataType.ofNumeric(20, 0));
+                        : createType(Type.INT64, PhysicalFormat.UNSIGNED_64, DataType.ofNumeric(20, 0));
             default -> null;
         };
     }
@@ -150,16 +150,16 @@ final class LogicalTypes {
                         ? new ScalarType(physicalType, valueBytes, NATIVE, type, scale)
                         : null;
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
-                new ScalarType(physicalType, valueBytes, ValueFormat.BINARY_DECIMAL, type, scale);
+                new ScalarType(physicalType, valueBytes, PhysicalFormat.BINARY_DECIMAL, type, scale);
             default -> null;
         };
     }
 
-    private @Nullable ScalarType createFixedType(int expectedBytes, ValueFormat format, DataType type) {
+    private @Nullable ScalarType createFixedType(int expectedBytes, PhysicalFormat format, DataType type) {
         return valueBytes == expectedBytes ? createType(Type.FIXED_LEN_BYTE_ARRAY, format, type) : null;
     }
 
-    private @Nullable ScalarType createType(Type expectedType, ValueFormat format, DataType type) {
+    private @Nullable ScalarType createType(Type expectedType, PhysicalFormat format, DataType type) {
         return physicalType == expectedType ? new ScalarType(physicalType, valueBytes, format, type, 0) : null;
     }
 }

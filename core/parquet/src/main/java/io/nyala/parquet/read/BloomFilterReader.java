@@ -7,13 +7,13 @@ import io.nyala.parquet.footer.BloomFilterLocation;
 import io.nyala.parquet.footer.ColumnChunk;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
-import io.nyala.parquet.footer.ValueFormat;
+import io.nyala.parquet.footer.PhysicalFormat;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.HexFormat;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +95,7 @@ final class BloomFilterReader {
     }
 
     private long hashValue(FlatVector values, int row) {
-        if (values instanceof BytesVector text && scalar.format() == ValueFormat.UUID) {
+        if (values instanceof BytesVector text && scalar.format() == PhysicalFormat.UUID) {
             byte[] bytes = HexFormat.of().parseHex(text.getString(row).replace("-", ""));
             return BloomFilter.hashBytes(bytes, 0, bytes.length);
         } else if (values instanceof BytesVector bytes) {

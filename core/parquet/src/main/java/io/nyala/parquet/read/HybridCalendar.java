@@ -1,7 +1,7 @@
 package io.nyala.parquet.read;
 
-import io.nyala.vector.Interval;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.type.Interval;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -4,7 +4,7 @@ import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.ColumnChunk;
 import io.nyala.parquet.footer.FileColumn.Leaf;
 import io.nyala.parquet.footer.RowGroup;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -5,16 +5,16 @@ import static io.nyala.parquet.ParquetFormatException.checkFormat;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
-import io.nyala.parquet.footer.ValueFormat;
+import io.nyala.parquet.footer.PhysicalFormat;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
-import io.nyala.vector.Interval;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -50,8 +50,8 @@ final class LogicalValues {
         return values;
     }
 
-    private static void checkMicroseconds(ValueFormat format, FlatVector physical) {
-        boolean hasNanoseconds = format == ValueFormat.NANOSECONDS || format == ValueFormat.INT96_TIMESTAMP;
+    private static void checkMicroseconds(PhysicalFormat format, FlatVector physical) {
+        boolean hasNanoseconds = format == PhysicalFormat.NANOSECONDS || format == PhysicalFormat.INT96_TIMESTAMP;
         for (int row = 0; hasNanoseconds && row < physical.size(); row++) {
             long nanos = physical instanceof BytesVector bytes
                     ? LittleEndian.getLong(bytes.data(), bytes.starts()[row])

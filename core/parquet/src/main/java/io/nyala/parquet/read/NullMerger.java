@@ -3,10 +3,10 @@ package io.nyala.parquet.read;
 import io.nyala.parquet.encoding.DictionaryIdDecoder;
 import io.nyala.parquet.read.PageReader.DataPage;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

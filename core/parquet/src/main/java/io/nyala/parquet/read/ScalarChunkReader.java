@@ -1,11 +1,11 @@
 package io.nyala.parquet.read;
 
 import io.nyala.parquet.read.PageReader.DataPage;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

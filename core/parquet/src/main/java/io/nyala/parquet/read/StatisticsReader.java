@@ -8,14 +8,14 @@ import io.nyala.parquet.encoding.ValueDecoders;
 import io.nyala.parquet.footer.ColumnChunk;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
+import io.nyala.parquet.footer.PhysicalFormat;
 import io.nyala.parquet.footer.ThriftReader;
-import io.nyala.parquet.footer.ValueFormat;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,12 +31,12 @@ import org.jspecify.annotations.Nullable;
 /** Interprets the statistics of one column. Whatever is ambiguous or inconsistent counts as unknown. */
 final class StatisticsReader {
     /** The other formats have no defined order, or one that some writers implemented wrongly. */
-    private static final Set<ValueFormat> ORDERED_FORMATS = EnumSet.of(
-            ValueFormat.NATIVE,
-            ValueFormat.UNSIGNED_32,
-            ValueFormat.UNSIGNED_64,
-            ValueFormat.MILLISECONDS,
-            ValueFormat.NANOSECONDS);
+    private static final Set<PhysicalFormat> ORDERED_FORMATS = EnumSet.of(
+            PhysicalFormat.NATIVE,
+            PhysicalFormat.UNSIGNED_32,
+            PhysicalFormat.UNSIGNED_64,
+            PhysicalFormat.MILLISECONDS,
+            PhysicalFormat.NANOSECONDS);
 
     private final FileColumn.Leaf column;
     private final DataType type;

@@ -1,17 +1,17 @@
 package io.nyala.parquet.read;
 
 import io.nyala.parquet.footer.FileColumn.ScalarType;
-import io.nyala.parquet.footer.ValueFormat;
+import io.nyala.parquet.footer.PhysicalFormat;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
-import io.nyala.vector.Interval;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
@@ -41,7 +41,7 @@ final class ValueConverter {
     /** Returns null if targetType cannot hold every value. A length limit of targetType is not considered. */
     static @Nullable ValueConverter findConverter(ScalarType source, DataType targetType) {
         UnaryOperator<FlatVector> widening =
-                source.format() == ValueFormat.ALWAYS_NULL ? IDENTITY : findWidening(source.type(), targetType);
+                source.format() == PhysicalFormat.ALWAYS_NULL ? IDENTITY : findWidening(source.type(), targetType);
         return widening == null ? null : new ValueConverter(source, targetType, widening, false);
     }
 

@@ -1,9 +1,9 @@
 package io.nyala.parquet.write;
 
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnIndex;

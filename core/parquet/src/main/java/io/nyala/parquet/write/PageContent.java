@@ -2,15 +2,15 @@ package io.nyala.parquet.write;
 
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.BytesVectorBuilder;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
-import io.nyala.vector.Interval;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;

@@ -3,7 +3,7 @@ package io.nyala.parquet.write;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

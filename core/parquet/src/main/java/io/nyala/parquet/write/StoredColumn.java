@@ -1,10 +1,10 @@
 package io.nyala.parquet.write;
 
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;

@@ -2,7 +2,7 @@ package io.nyala.parquet.footer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,9 @@
 package io.nyala.coordinator.client;
 
 import io.nyala.common.NyalaException;
+import io.nyala.coordinator.format.ResultFormats;
 import io.nyala.coordinator.format.ValueFormat;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Map;
 

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.client;
 
+import io.nyala.coordinator.format.ResultFormats;
 import io.nyala.vector.Batch;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package io.nyala.coordinator.client;
 
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.nyala.coordinator.copy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -4,16 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.coordinator.client.ResultFormats;
 import io.nyala.coordinator.format.OutputBuffer;
 import io.nyala.coordinator.format.PgValueFormat;
+import io.nyala.coordinator.format.ResultFormats;
 import io.nyala.coordinator.format.RowEncoder;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.TextFormat;
+import io.nyala.function.text.TextFormat;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,21 +2,21 @@ package io.nyala.coordinator.copy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.format.PgValueFormat;
-import io.nyala.coordinator.format.Utf8;
+import io.nyala.coordinator.format.Utf8Validator;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.Evaluator;
-import io.nyala.function.ExpressionCompiler;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.BytesVectorBuilder;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -121,9 +121,9 @@ final class RowDecoder {
             return decodeEachValue(inputColumns.get(inputIndex), fields);
         }
         try { // The builder has stored the fields without gaps.
-            boolean isAscii = Utf8.isAsciiText(fields.data(), 0, byteCount);
+            boolean isAscii = Utf8Validator.isAsciiText(fields.data(), 0, byteCount);
             for (int row = 0; !isAscii && row < fields.size(); row++) {
-                Utf8.checkText(fields.data(), fields.starts()[row], fields.lengths()[row]);
+                Utf8Validator.checkText(fields.data(), fields.starts()[row], fields.lengths()[row]);
             }
             if (!options.allowsRounding()) {
                 ExactText.checkVector(inputColumns.get(inputIndex).type(), fields);

@@ -1,7 +1,7 @@
 package io.nyala.coordinator.copy;
 
-import io.nyala.coordinator.spool.SpoolDirectory;
 import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.storage.FileStore;
 
 /**

@@ -1,9 +1,9 @@
 package io.nyala.coordinator.format;
 
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.TextFormat;
-import io.nyala.vector.DataType;
+import io.nyala.function.text.TextFormat;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.type.DataType;
 import java.nio.ByteBuffer;
 
 /** PostgreSQL's text and binary formats. context supplies the time zone and the names of catalog objects. */
@@ -11,14 +11,14 @@ public record PgValueFormat(EvaluationContext context) implements ValueFormat {
     @Override
     public ValueWriter createWriter(DataType type, boolean isBinary, FlatVector vector) {
         return isBinary && !type.isNested()
-                ? new BinaryWriter(context).createWriter(type, vector)
-                : BinaryWriter.createBytesWriter(TextFormat.formatVector(type, vector, context));
+                ? new PgBinaryWriter(context).createWriter(type, vector)
+                : PgBinaryWriter.createBytesWriter(TextFormat.formatVector(type, vector, context));
     }
 
     @Override
     public Object readValue(DataType type, boolean isBinary, ByteBuffer input) {
         return isBinary
-                ? new BinaryReader(context).readValue(type, input)
-                : TextFormat.parseValue(type, BinaryReader.readText(input), context);
+                ? new PgBinaryReader(context).readValue(type, input)
+                : TextFormat.parseValue(type, PgBinaryReader.readText(input), context);
     }
 }

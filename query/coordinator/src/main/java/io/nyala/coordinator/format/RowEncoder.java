@@ -1,9 +1,8 @@
 package io.nyala.coordinator.format;
 
-import io.nyala.coordinator.client.ResultFormats;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** Writes the rows of one batch as DataRow and binary COPY both frame them: a field count, then sized fields. */

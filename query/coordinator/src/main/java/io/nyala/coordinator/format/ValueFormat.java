@@ -1,7 +1,7 @@
 package io.nyala.coordinator.format;
 
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.type.DataType;
 import java.nio.ByteBuffer;
 
 /** Converts values to and from what clients send and receive, under a session's current settings. */

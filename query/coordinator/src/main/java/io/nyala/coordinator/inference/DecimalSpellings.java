@@ -1,6 +1,6 @@
 package io.nyala.coordinator.inference;
 
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 

@@ -2,7 +2,7 @@ package io.nyala.coordinator.inference;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -2,7 +2,7 @@ package io.nyala.coordinator.inference;
 
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.copy.ExactText;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;

@@ -1,13 +1,13 @@
 package io.nyala.coordinator.modification;
 
-import io.nyala.analyzer.ChangedRows;
+import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,28 +1,28 @@
 package io.nyala.coordinator.modification;
 
-import io.nyala.analyzer.ChangedRows;
+import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.attempt.AttemptProfile;
-import io.nyala.coordinator.attempt.QueryResult;
 import io.nyala.coordinator.session.FileLocker;
-import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
-import io.nyala.coordinator.spool.ResultSpool;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.runtime.attempt.QueryResult;
+import io.nyala.runtime.history.AttemptProfile;
+import io.nyala.runtime.spool.ResultSpool;
 import io.nyala.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +50,7 @@ public final class Modification implements AutoCloseable {
     }
 
     private final StatementContext context;
-    private final Scope scope;
+    private final SnapshotScope scope;
     private final Statement.ModifyRows statement;
     private final TableMetadata table;
     private final TableWriteRunner writer;
@@ -61,7 +61,7 @@ public final class Modification implements AutoCloseable {
     private long rowCount;
 
     public Modification(
-            StatementContext context, Scope scope, Statement.ModifyRows statement, ChangedRows changedRows) {
+            StatementContext context, SnapshotScope scope, Statement.ModifyRows statement, ChangedRows changedRows) {
         this.context = context;
         this.scope = scope;
         this.statement = statement;

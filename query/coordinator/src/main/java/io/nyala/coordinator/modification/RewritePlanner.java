@@ -1,8 +1,8 @@
 package io.nyala.coordinator.modification;
 
-import io.nyala.analyzer.ChangedRows;
-import io.nyala.analyzer.TableScans;
-import io.nyala.coordinator.session.Scope;
+import io.nyala.analyzer.context.ChangedRows;
+import io.nyala.analyzer.query.TableScans;
+import io.nyala.coordinator.session.SnapshotScope;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.function.expression.ComparisonOperator;
@@ -13,7 +13,7 @@ import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Not;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.ColumnAllocator;
@@ -23,7 +23,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -31,7 +31,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Builds the writes that apply ChangedRows to their table. */
-record RewritePlanner(Scope scope, TableWriteRunner writer, ChangedRows rows) {
+record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows rows) {
     /**
      * All rows of the rewritten files.
      *

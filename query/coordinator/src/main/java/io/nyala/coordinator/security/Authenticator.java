@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.common.Futures;
 import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.Role;
-import io.nyala.rpc.ClusterSecret;
+import io.nyala.metadata.access.Role;
+import io.nyala.rpc.config.ClusterSecret;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

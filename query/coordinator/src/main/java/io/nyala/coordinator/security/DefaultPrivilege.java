@@ -1,13 +1,13 @@
 package io.nyala.coordinator.security;
 
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Extension;
-import io.nyala.metadata.Grant;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Privilege;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Grant;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.format.Extension;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package io.nyala.coordinator.security;
 
-import io.nyala.coordinator.history.QueryDetail;
-import io.nyala.coordinator.history.QueryHistory;
-import io.nyala.coordinator.proto.QueryInfo;
+import io.nyala.runtime.history.QueryDetail;
+import io.nyala.runtime.history.QueryHistory;
+import io.nyala.runtime.proto.QueryInfo;
 import java.util.List;
 import java.util.Optional;
 

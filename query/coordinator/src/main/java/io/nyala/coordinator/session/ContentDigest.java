@@ -1,10 +1,10 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.metadata.Change;
-import io.nyala.metadata.NewFile;
-import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.codec.BlobId;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.statistics.WriteStatistics;
 import java.util.List;
 
 /** Identifies the rows that a transaction adds, for its load labels. */

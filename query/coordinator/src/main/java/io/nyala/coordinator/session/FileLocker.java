@@ -2,12 +2,12 @@ package io.nyala.coordinator.session;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.setting.Setting;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.FileIds;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.rpc.NodeIdentity;
+import io.nyala.runtime.setting.Setting;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;

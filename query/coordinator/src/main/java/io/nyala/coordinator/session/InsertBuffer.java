@@ -1,10 +1,10 @@
 package io.nyala.coordinator.session;
 
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,15 +1,15 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.analyzer.Parameters;
+import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StaleStatementException;
 import io.nyala.coordinator.client.StatementDescription;
-import io.nyala.coordinator.setting.Setting;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
-import io.nyala.vector.DataType;
+import io.nyala.runtime.setting.Setting;
+import io.nyala.vector.type.DataType;
 import java.lang.ref.SoftReference;
 import java.time.ZoneId;
 import java.util.ArrayList;

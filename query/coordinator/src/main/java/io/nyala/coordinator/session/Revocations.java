@@ -1,8 +1,8 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Privilege;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
 import java.util.Optional;
 
 /** Finds out whether a snapshot that a transaction has pinned is more permissive than the current one. */

@@ -1,29 +1,29 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.analyzer.Parameters;
+import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.client.Portal;
-import io.nyala.coordinator.client.ResultFormats;
 import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.format.PgValueFormat;
-import io.nyala.coordinator.setting.SessionSettings;
-import io.nyala.coordinator.setting.Setting;
+import io.nyala.coordinator.format.ResultFormats;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.state.TemporaryRelations;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
-import io.nyala.vector.DataType;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
+import io.nyala.vector.type.DataType;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one client, and the boundaries of its transactions. */
 public final class Session implements ClientSession {
-    private final Services services;
+    private final SessionServices services;
     private final Function<Statement, Command> commandFactory;
     private final int roleId;
     private final ClientChannel channel;
@@ -52,7 +52,7 @@ public final class Session implements ClientSession {
     private long statementMicros = getNowMicros();
 
     public Session(
-            Services services,
+            SessionServices services,
             Function<Statement, Command> commandFactory,
             Role role,
             Map<String, String> startupSettings,
@@ -269,7 +269,7 @@ public final class Session implements ClientSession {
         return catalogCalls;
     }
 
-    public Services getServices() {
+    public SessionServices getServices() {
         return services;
     }
 

@@ -1,9 +1,9 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.setting.SessionSettings;
-import io.nyala.coordinator.setting.Setting;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;

@@ -1,26 +1,19 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.analyzer.AnalysisContext;
 import io.nyala.analyzer.Analyzer;
-import io.nyala.analyzer.Parameters;
-import io.nyala.analyzer.RevocationCheck;
+import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.Parameters;
+import io.nyala.analyzer.context.RevocationCheck;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.attempt.QueryRequest;
-import io.nyala.coordinator.attempt.QueryResult;
-import io.nyala.coordinator.attempt.RunOptions;
-import io.nyala.coordinator.history.TrackedQuery;
-import io.nyala.coordinator.proto.QueryInfo;
-import io.nyala.coordinator.setting.SessionSettings;
-import io.nyala.coordinator.setting.Setting;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ScanTableIds;
-import io.nyala.metadata.TableHistory;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.relation.TableHistory;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
@@ -29,7 +22,14 @@ import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.DataType;
+import io.nyala.runtime.attempt.QueryRequest;
+import io.nyala.runtime.attempt.QueryResult;
+import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.runtime.history.TrackedQuery;
+import io.nyala.runtime.proto.QueryInfo;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -55,11 +55,11 @@ public final class StatementContext {
 
     private final @Nullable PreparedStatement prepared;
     private RevocationCheck revocationCheck = RevocationCheck.NONE;
-    private @Nullable Scope scope;
+    private @Nullable SnapshotScope scope;
     private @Nullable TrackedQuery trackedQuery;
 
     /** A plan with the scope that it was made in. */
-    public record Plan(Scope scope, PlannedQuery query, PlanNode analyzedRoot) {}
+    public record Plan(SnapshotScope scope, PlannedQuery query, PlanNode analyzedRoot) {}
 
     StatementContext(Session session, String text, Parameters parameters) {
         this(session, text, parameters, null);
@@ -101,7 +101,7 @@ public final class StatementContext {
     }
 
     /** Returns the statement's fenced scope, which includes all earlier writes of the transaction. */
-    public Scope getScope() {
+    public SnapshotScope getScope() {
         return planFenced(Function.identity());
     }
 
@@ -110,7 +110,7 @@ public final class StatementContext {
      * being polled, and runs it again only if the fence finds a later version. No result or error of planner leaves
      * before the fence is done.
      */
-    public <T> T planFenced(Function<Scope, T> planner) {
+    public <T> T planFenced(Function<SnapshotScope, T> planner) {
         if (scope == null && !isDescribing()) {
             flushRows();
         }
@@ -118,7 +118,7 @@ public final class StatementContext {
     }
 
     /** Like planFenced, for a statement that reads no rows and therefore need not see the buffered ones. */
-    public <T> T planWithoutFlush(Function<Scope, T> planner) {
+    public <T> T planWithoutFlush(Function<SnapshotScope, T> planner) {
         if (scope != null) {
             return planner.apply(scope);
         }
@@ -164,19 +164,19 @@ public final class StatementContext {
     }
 
     /** Applies planner to the local snapshot, for a statement whose result does not depend on the metadata. */
-    public <T> T planUnfenced(Function<Scope, T> planner) {
+    public <T> T planUnfenced(Function<SnapshotScope, T> planner) {
         return tryPlanning(session.getServices().metadata().getSnapshot(), planner)
                 .get();
     }
 
-    public Plan createPlan(Scope planScope, PlanNode root, List<Expression.Column> resultColumns) {
+    public Plan createPlan(SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns) {
         session.getTemporarySchema().checkReads(planScope.committedSnapshot(), root);
         getTransaction().recordReads(this, planScope.committedSnapshot(), root);
         return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, createPlanningContext(planScope)), root);
     }
 
-    public PlanningContext createPlanningContext(Scope planScope) {
-        Services services = session.getServices();
+    public PlanningContext createPlanningContext(SnapshotScope planScope) {
+        SessionServices services = session.getServices();
         return new PlanningContext(
                 planScope.getSnapshot(),
                 planScope.evaluationContext(),
@@ -376,10 +376,10 @@ public final class StatementContext {
     }
 
     /** Returns a supplier that gives the result of planner or throws its error. */
-    private <T> Supplier<T> tryPlanning(MetadataSnapshot snapshot, Function<Scope, T> planner) {
+    private <T> Supplier<T> tryPlanning(MetadataSnapshot snapshot, Function<SnapshotScope, T> planner) {
         long startNanos = System.nanoTime();
         try {
-            Scope candidate = createScope(snapshot);
+            SnapshotScope candidate = createScope(snapshot);
             T result = planner.apply(candidate);
             return () -> {
                 scope = candidate;
@@ -394,7 +394,7 @@ public final class StatementContext {
         }
     }
 
-    private Scope createScope(MetadataSnapshot committedSnapshot) {
+    private SnapshotScope createScope(MetadataSnapshot committedSnapshot) {
         CatalogView catalog = session.createCatalogView(committedSnapshot);
         EvaluationContext evaluationContext = new EvaluationContext(
                 session.getSettings().getZone(),
@@ -413,7 +413,7 @@ public final class StatementContext {
                 allocator,
                 prepared == null ? null : prepared.findPreparationContext(session, evaluationContext),
                 revocationCheck));
-        return new Scope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
+        return new SnapshotScope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
     }
 
     private void updateInfo(Consumer<QueryInfo.Builder> update) {

@@ -2,12 +2,12 @@ package io.nyala.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.analyzer.Parameters;
+import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.ResultColumn;
-import io.nyala.coordinator.client.ResultFormats;
+import io.nyala.coordinator.format.ResultFormats;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
 import io.nyala.vector.Batch;

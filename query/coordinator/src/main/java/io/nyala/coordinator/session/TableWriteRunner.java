@@ -2,20 +2,20 @@ package io.nyala.coordinator.session;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.attempt.AttemptProfile;
-import io.nyala.coordinator.attempt.QueryResult;
-import io.nyala.coordinator.attempt.RunOptions;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.PlanNode;
+import io.nyala.runtime.attempt.QueryResult;
+import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.runtime.history.AttemptProfile;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,25 +33,25 @@ public final class TableWriteRunner {
     }
 
     /** @param inputColumns one output of input for each column of the table, with exactly its type */
-    public Plan planWrite(Scope scope, PlanNode input, List<Expression.Column> inputColumns) {
+    public Plan planWrite(SnapshotScope scope, PlanNode input, List<Expression.Column> inputColumns) {
         PlanNode write = createWrite(scope, input, inputColumns);
         return context.createPlan(scope, write, write.getOutputColumns());
     }
 
     /** Returns the node that planWrite plans. */
-    public PlanNode.TableWrite createWrite(Scope scope, PlanNode input, List<Expression.Column> inputColumns) {
+    public PlanNode.TableWrite createWrite(SnapshotScope scope, PlanNode input, List<Expression.Column> inputColumns) {
         return TableWrites.createWrite(
                 table, addNotNullChecks(input, inputColumns), inputColumns, scope.columnAllocator());
     }
 
     /** Plans the write of batches that the coordinator supplies, with all of the table's columns in order. */
-    public Plan planWrite(Scope scope, Iterable<Batch> batches, double estimatedRowCount) {
+    public Plan planWrite(SnapshotScope scope, Iterable<Batch> batches, double estimatedRowCount) {
         PlanNode scan = TableWrites.createScan(table, batches, estimatedRowCount, scope.columnAllocator());
         return planWrite(scope, scan, scan.getOutputColumns());
     }
 
     /** Writes batches, which have all of the table's columns in order. A failed attempt is retried. */
-    public WriteResult writeBatches(Scope scope, List<Batch> batches) {
+    public WriteResult writeBatches(SnapshotScope scope, List<Batch> batches) {
         long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
         return runWrite(planWrite(scope, batches, (double) rowCount), context.getRunOptions(true, false))
                 .files();

@@ -1,12 +1,12 @@
 package io.nyala.coordinator.session;
 
 import com.google.protobuf.ByteString;
-import io.nyala.analyzer.ViewBindings;
+import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Extension;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Relation;
-import io.nyala.metadata.ViewMetadata;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

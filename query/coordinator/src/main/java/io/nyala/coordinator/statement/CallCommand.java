@@ -4,12 +4,12 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.parser.ast.Statement;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 
 /** CALL of the procedures of the system schema, which superusers use to manage workers. */
@@ -28,7 +28,7 @@ record CallCommand(Statement.CallProcedure call) implements Command {
                     .withHint("The only procedure is " + SET_WORKER_LIFECYCLE + "(name, state).")
                     .withPosition(call.name().position());
         }
-        Scope scope = context.getScope();
+        SnapshotScope scope = context.getScope();
         scope.catalog().checkSuperuser("change the state of workers");
         String workerName = evaluateText(scope, 0);
         String stateName = evaluateText(scope, 1);
@@ -41,7 +41,7 @@ record CallCommand(Statement.CallProcedure call) implements Command {
         return CommandResult.ofTag("CALL");
     }
 
-    private String evaluateText(Scope scope, int argumentIndex) {
+    private String evaluateText(SnapshotScope scope, int argumentIndex) {
         if (scope.analyzer()
                         .evaluateConstant(call.arguments().get(argumentIndex), DataType.TEXT)
                         .value()

@@ -2,21 +2,22 @@ package io.nyala.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.analyzer.Parameters;
+import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.attempt.AttemptProfile;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.PreparedStatement;
-import io.nyala.coordinator.session.Scope;
+import io.nyala.coordinator.session.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
-import io.nyala.vector.DataType;
+import io.nyala.runtime.history.AttemptProfile;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -72,7 +73,7 @@ final class ExecuteCommand implements Explainable {
         return ExplainCommand.toExplainable(requireNonNull(bound).command()).runProfiled(bound.context());
     }
 
-    private List<Literal> evaluateArguments(Scope scope, List<DataType> types) {
+    private List<Literal> evaluateArguments(SnapshotScope scope, List<DataType> types) {
         if (types.size() != execute.arguments().size()) {
             throw new NyalaException(
                     SqlState.SYNTAX_ERROR,

@@ -1,12 +1,12 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.ScanFiles;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanPrinter;
+import io.nyala.runtime.proto.QueryInfo;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;

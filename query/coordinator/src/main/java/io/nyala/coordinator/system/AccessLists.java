@@ -1,10 +1,10 @@
 package io.nyala.coordinator.system;
 
 import io.nyala.coordinator.security.DefaultPrivilege;
-import io.nyala.metadata.Grant;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Privilege;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Grant;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;

@@ -1,16 +1,16 @@
 package io.nyala.coordinator.system;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import io.nyala.coordinator.proto.QueryInfo;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.TextFormat;
+import io.nyala.function.text.TextFormat;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Privilege;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.runtime.proto.QueryInfo;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;

@@ -3,12 +3,12 @@ package io.nyala.coordinator.system;
 import static io.nyala.coordinator.system.SystemTable.ofEmpty;
 
 import io.nyala.coordinator.system.CatalogRelation.Attribute;
-import io.nyala.metadata.Grant;
-import io.nyala.metadata.Privilege;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.metadata.access.Grant;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;

@@ -4,7 +4,7 @@ import io.nyala.analyzer.Analyzer;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.text.SqlQuoting;
-import io.nyala.metadata.Schema;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.Values;
 import java.util.Comparator;
 import java.util.List;

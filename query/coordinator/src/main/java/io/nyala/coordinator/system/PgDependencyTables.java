@@ -1,8 +1,8 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.Schema;
-import io.nyala.metadata.ViewDefinition;
-import io.nyala.metadata.ViewMetadata;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
 import java.util.List;
 import java.util.stream.Stream;
 

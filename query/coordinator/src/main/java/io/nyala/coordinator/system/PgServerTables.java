@@ -1,12 +1,12 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.coordinator.proto.QueryInfo;
-import io.nyala.coordinator.setting.RoleLimit;
-import io.nyala.coordinator.setting.RoleSettings;
-import io.nyala.coordinator.setting.Setting;
 import io.nyala.function.datetime.TimeZone;
-import io.nyala.metadata.Role;
-import io.nyala.vector.Interval;
+import io.nyala.metadata.access.Role;
+import io.nyala.runtime.proto.QueryInfo;
+import io.nyala.runtime.setting.RoleLimit;
+import io.nyala.runtime.setting.RoleSettings;
+import io.nyala.runtime.setting.Setting;
+import io.nyala.vector.type.Interval;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;

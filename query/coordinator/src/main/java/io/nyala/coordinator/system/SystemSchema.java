@@ -1,7 +1,7 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.relation.Schema;
 import java.util.Arrays;
 import java.util.Optional;
 

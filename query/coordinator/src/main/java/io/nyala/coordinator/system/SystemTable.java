@@ -1,15 +1,15 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.Column;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.column.Column;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.VirtualTable;
 import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;

@@ -2,7 +2,7 @@ package io.nyala.coordinator.system;
 
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.metadata.Schema;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.plan.VirtualTable;
 import java.util.LinkedHashMap;
 import java.util.List;

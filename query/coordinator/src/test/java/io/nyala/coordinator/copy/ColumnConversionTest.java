@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.analyzer.Analyzer;
 import io.nyala.common.NyalaException;
-import io.nyala.function.TextFormat;
+import io.nyala.function.text.TextFormat;
 import io.nyala.parser.SqlParser;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.admission.WorkerMemory;
 import io.nyala.execution.memory.MemoryPool;
+import io.nyala.runtime.admission.WorkerMemory;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -5,24 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.admission.WorkerMemory;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Portal;
-import io.nyala.coordinator.history.QueryHistory;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Column;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Role;
-import io.nyala.metadata.Schema;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.Snapshots;
-import io.nyala.rpc.NettyTransport;
-import io.nyala.rpc.TransportConfig;
-import io.nyala.vector.DataType;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
+import io.nyala.runtime.admission.WorkerMemory;
+import io.nyala.runtime.history.QueryHistory;
+import io.nyala.vector.type.DataType;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -168,7 +168,7 @@ class SessionVisibilityTest {
             case "getProcessId" -> 1;
             default -> null;
         });
-        Services services = new Services(
+        SessionServices services = new SessionServices(
                 metadata,
                 null,
                 null,

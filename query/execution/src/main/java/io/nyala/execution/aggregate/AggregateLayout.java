@@ -1,14 +1,14 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.function.AggregateFunction;
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.aggregate.CollectingAccumulator;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.nyala.execution.aggregate;
 import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.hash.ArrayPolicy;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
@@ -25,13 +25,13 @@ final class AggregatePartition implements AutoCloseable {
     private static final long MAX_QUEUE_LIMIT_BYTES = 8 << 20;
 
     private final AggregateLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final GroupInput queue;
     private final MemoryReservation tableReservation;
     private final ReentrantLock tableLock = new ReentrantLock();
     private @Nullable GroupAggregator table;
 
-    AggregatePartition(AggregateLayout layout, NodeContext context) {
+    AggregatePartition(AggregateLayout layout, PlanNodeContext context) {
         this.layout = layout;
         this.context = context;
         queue = GroupInput.createEmpty(layout, context);

@@ -1,14 +1,14 @@
 package io.nyala.execution.aggregate;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.RowPartitioner;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.hash.ArrayPolicy;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.execution.pipeline.SourceFactory;
@@ -39,7 +39,7 @@ public final class Aggregation implements SinkFactory {
     private static final long MIN_RETAINED_PARTITIONER_BYTES = 16 << 20;
 
     private final AggregateLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final AtomicInteger sinkCount = new AtomicInteger();
     private final Queue<GroupAggregator> smallTables = new ConcurrentLinkedQueue<>();
     private final RowStore smallInput;
@@ -47,7 +47,7 @@ public final class Aggregation implements SinkFactory {
     @GuardedBy("this")
     private List<AggregatePartition> partitions = List.of();
 
-    public Aggregation(AggregateLayout layout, NodeContext context) {
+    public Aggregation(AggregateLayout layout, PlanNodeContext context) {
         this.layout = layout;
         this.context = context;
         smallInput = new RowStore(Columns.getTypes(layout.getInputColumns()), context);

@@ -1,11 +1,11 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.sort.RowSorter;
 import io.nyala.execution.sort.SortColumn;
 import io.nyala.execution.sort.SortedRows;
@@ -15,10 +15,10 @@ import io.nyala.plan.AggregateCall;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +29,7 @@ final class CallState implements AutoCloseable {
     private static final Column GROUP_COLUMN = new Column(-1, "group", DataType.BIGINT);
 
     final Accumulator accumulator;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final int argumentCount;
     private final int filterIndex;
 
@@ -46,7 +46,7 @@ final class CallState implements AutoCloseable {
 
     private boolean acceptsEntries = true;
 
-    CallState(AggregateLayout layout, int callIndex, NodeContext context) {
+    CallState(AggregateLayout layout, int callIndex, PlanNodeContext context) {
         AggregateCall call = layout.node.calls().get(callIndex);
         this.context = context;
         accumulator = layout.functions.get(callIndex).createAccumulator(context.evaluationContext());

@@ -1,12 +1,12 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.hash.ArrayPolicy;
 import io.nyala.execution.hash.KeyEquality;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
@@ -34,7 +34,7 @@ final class ExternalAggregator {
 
     private final GroupInput input;
     private final AggregateLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final int level;
     private final int[] keyIndexes;
 
@@ -48,7 +48,11 @@ final class ExternalAggregator {
     private long addedRowCount;
 
     private ExternalAggregator(
-            GroupInput input, int level, Vector @Nullable [] commonKey, AggregateLayout layout, NodeContext context) {
+            GroupInput input,
+            int level,
+            Vector @Nullable [] commonKey,
+            AggregateLayout layout,
+            PlanNodeContext context) {
         this.input = input;
         this.level = level;
         this.commonKey = commonKey;
@@ -66,12 +70,16 @@ final class ExternalAggregator {
     }
 
     /** Returns the result rows for input, which is one partition of the first level, and closes input. */
-    static Source aggregateGroups(GroupInput input, AggregateLayout layout, NodeContext context) {
+    static Source aggregateGroups(GroupInput input, AggregateLayout layout, PlanNodeContext context) {
         return openResults(input, 1, layout.getKeyCount() == 0 ? new Vector[0] : null, layout, context);
     }
 
     private static Source openResults(
-            GroupInput input, int level, Vector @Nullable [] commonKey, AggregateLayout layout, NodeContext context) {
+            GroupInput input,
+            int level,
+            Vector @Nullable [] commonKey,
+            AggregateLayout layout,
+            PlanNodeContext context) {
         if (input.getRowCount() == 0 && layout.getKeyCount() > 0) {
             return Sources.EMPTY;
         }
@@ -131,7 +139,7 @@ final class ExternalAggregator {
             int partCount,
             Vector @Nullable [] separateKey,
             AggregateLayout layout,
-            NodeContext context) {
+            PlanNodeContext context) {
         int[] keyIndexes = RowRanges.getRange(0, layout.getKeyCount());
         PartitionedRows rows = new PartitionedRows(input.rows().getTypes(), keyIndexes, partCount, level, context);
         PartitionedRows states = new PartitionedRows(input.states().getTypes(), keyIndexes, partCount, level, context);

@@ -1,11 +1,11 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.ArrayPolicy;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
@@ -24,7 +24,7 @@ final class GroupAggregator implements AutoCloseable {
     private int[] groupIds = new int[0];
     private int expectedGroupCount;
 
-    GroupAggregator(AggregateLayout layout, ArrayPolicy arrayPolicy, NodeContext context) {
+    GroupAggregator(AggregateLayout layout, ArrayPolicy arrayPolicy, PlanNodeContext context) {
         this.layout = layout;
         tableReservation = context.createReservation();
         stateReservation = context.createReservation();
@@ -38,7 +38,7 @@ final class GroupAggregator implements AutoCloseable {
     }
 
     /** Returns a state batch with one group per row of an input batch. */
-    static Batch convertToStates(Batch batch, AggregateLayout layout, NodeContext context) {
+    static Batch convertToStates(Batch batch, AggregateLayout layout, PlanNodeContext context) {
         if (layout.readsStates()) {
             return batch;
         }

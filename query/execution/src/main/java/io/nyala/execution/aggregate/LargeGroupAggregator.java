@@ -1,12 +1,12 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.execution.buffer.PagedRows;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
@@ -16,16 +16,16 @@ import io.nyala.execution.sort.KeyChangeDetector;
 import io.nyala.function.Accumulator;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.aggregate.CollectingAccumulator;
-import io.nyala.function.cast.Padding;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.type.Padding;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,11 +42,11 @@ import java.util.stream.IntStream;
 final class LargeGroupAggregator {
     private final SpillableRows rows;
     private final AggregateLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final MemoryReservation resultReservation;
     private final List<Vector> outputs;
 
-    private LargeGroupAggregator(SpillableRows rows, Vector[] key, AggregateLayout layout, NodeContext context) {
+    private LargeGroupAggregator(SpillableRows rows, Vector[] key, AggregateLayout layout, PlanNodeContext context) {
         this.rows = rows;
         this.layout = layout;
         this.context = context;
@@ -55,7 +55,7 @@ final class LargeGroupAggregator {
     }
 
     /** Returns the one result row for rows, which are the node's input for key, and closes rows. */
-    static Source aggregateGroup(SpillableRows rows, Vector[] key, AggregateLayout layout, NodeContext context) {
+    static Source aggregateGroup(SpillableRows rows, Vector[] key, AggregateLayout layout, PlanNodeContext context) {
         LargeGroupAggregator aggregator = new LargeGroupAggregator(rows, key, layout, context);
         Source calls = Sources.concatenateSources(
                 IntStream.range(0, layout.functions.size()).boxed().toList(), aggregator::computeCall);

@@ -1,7 +1,7 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Operator;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
 import java.util.ArrayDeque;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The PARTIAL and MERGE steps, which may emit a group several times and so need only bounded memory. */
 public final class PartialAggregateOperator implements Operator {
     private final AggregateLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final PartialTables tables;
     private final boolean ownsTables;
     private final Deque<PreAggregator> finishedTables = new ArrayDeque<>();
@@ -19,7 +19,8 @@ public final class PartialAggregateOperator implements Operator {
     private SupplierSource.@Nullable BatchSupplier states;
 
     /** @param sharedTables null if this instance has a table of its own */
-    public PartialAggregateOperator(AggregateLayout layout, NodeContext context, @Nullable PartialTables sharedTables) {
+    public PartialAggregateOperator(
+            AggregateLayout layout, PlanNodeContext context, @Nullable PartialTables sharedTables) {
         this.layout = layout;
         this.context = context;
         ownsTables = sharedTables == null;

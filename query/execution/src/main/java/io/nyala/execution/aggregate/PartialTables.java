@@ -1,7 +1,7 @@
 package io.nyala.execution.aggregate;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class PartialTables implements AutoCloseable {
     private final AggregateLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
 
     @GuardedBy("this")
     private final Deque<PreAggregator> idleTables = new ArrayDeque<>();
@@ -20,7 +20,7 @@ public final class PartialTables implements AutoCloseable {
     @GuardedBy("this")
     private int userCount;
 
-    public PartialTables(AggregateLayout layout, NodeContext context) {
+    public PartialTables(AggregateLayout layout, PlanNodeContext context) {
         this.layout = layout;
         this.context = context;
     }

@@ -1,7 +1,7 @@
 package io.nyala.execution.aggregate;
 
 import io.nyala.execution.hash.ArrayPolicy;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.Batch;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ final class PreAggregator implements AutoCloseable {
     }
 
     private final AggregateLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final long maxRetainedBytes;
     private Mode mode = Mode.GROWING_TABLE;
     private long rowCountUntilRetry;
@@ -48,7 +48,7 @@ final class PreAggregator implements AutoCloseable {
     private int sampledGroupCount;
     private long sampledRowCount;
 
-    PreAggregator(AggregateLayout layout, NodeContext context) {
+    PreAggregator(AggregateLayout layout, PlanNodeContext context) {
         this.layout = layout;
         this.context = context;
         maxRetainedBytes = Math.min(MAX_RETAINED_BYTES, (long)

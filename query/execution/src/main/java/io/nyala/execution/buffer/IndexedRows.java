@@ -1,5 +1,6 @@
 package io.nyala.execution.buffer;
 
+import io.nyala.execution.batch.Batches;
 import io.nyala.vector.Batch;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;

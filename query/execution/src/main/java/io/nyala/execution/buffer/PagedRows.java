@@ -2,8 +2,10 @@ package io.nyala.execution.buffer;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.execution.batch.BatchBuffer;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
@@ -20,7 +22,7 @@ public final class PagedRows implements IndexedRows {
     private static final int CACHED_PAGE_COUNT = 6;
 
     private final SpillableRows rows;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final MemoryReservation reservation;
 
     /** The first row of each page, followed by the row count. */
@@ -31,7 +33,7 @@ public final class PagedRows implements IndexedRows {
     private long useCount;
 
     /** @param context its reservations are charged for the cache */
-    public PagedRows(SpillableRows rows, NodeContext context) {
+    public PagedRows(SpillableRows rows, PlanNodeContext context) {
         checkRowCount(rows.getRowCount(), context);
         this.rows = rows;
         this.context = context;
@@ -41,7 +43,7 @@ public final class PagedRows implements IndexedRows {
     }
 
     /** Throws PROGRAM_LIMIT_EXCEEDED unless the indexes of rowCount rows, and of the next batch, fit an int. */
-    public static void checkRowCount(long rowCount, NodeContext context) {
+    public static void checkRowCount(long rowCount, PlanNodeContext context) {
         long maxRowCount = Integer.MAX_VALUE - (1 << 24);
         if (rowCount > maxRowCount) {
             throw new NyalaException(

@@ -1,11 +1,11 @@
 package io.nyala.execution.buffer;
 
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,12 +29,13 @@ public final class PartitionedRows implements AutoCloseable {
     private final List<DataType> types;
     private final int[] keyIndexes;
     private final int level;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final List<SpillableRows> partitions;
     private final Set<Integer> spilledIndexes = ConcurrentHashMap.newKeySet();
 
     /** @param level the number of earlier partitionings of these rows on this worker, each with another hash function */
-    public PartitionedRows(List<DataType> types, int[] keyIndexes, int partitionCount, int level, NodeContext context) {
+    public PartitionedRows(
+            List<DataType> types, int[] keyIndexes, int partitionCount, int level, PlanNodeContext context) {
         this.types = types;
         this.keyIndexes = keyIndexes;
         this.level = level;

@@ -1,13 +1,16 @@
 package io.nyala.execution.buffer;
 
+import io.nyala.execution.batch.BatchBuffer;
+import io.nyala.execution.batch.BatchSplitter;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.KeyHasher;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,7 @@ public final class RowPartitioner implements AutoCloseable {
     private final List<DataType> types;
     private final int[] keyIndexes;
     private final int level;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final PartitionConsumer consumer;
     private final MemoryReservation reservation;
     private final @Nullable BatchBuffer[] buffers;
@@ -67,7 +70,7 @@ public final class RowPartitioner implements AutoCloseable {
             int[] keyIndexes,
             int partitionCount,
             int level,
-            NodeContext context,
+            PlanNodeContext context,
             PartitionConsumer consumer) {
         this.types = types;
         this.keyIndexes = keyIndexes;

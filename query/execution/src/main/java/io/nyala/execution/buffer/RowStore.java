@@ -3,17 +3,19 @@ package io.nyala.execution.buffer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.ColumnBuffer;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -32,7 +34,7 @@ public final class RowStore implements AutoCloseable {
     private static final int BATCH_OVERHEAD_BYTES = 32;
 
     private final List<DataType> types;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final MemoryReservation reservation;
 
     @GuardedBy("this")
@@ -47,7 +49,7 @@ public final class RowStore implements AutoCloseable {
     @GuardedBy("this")
     private long flatBytes;
 
-    public RowStore(List<DataType> types, NodeContext context) {
+    public RowStore(List<DataType> types, PlanNodeContext context) {
         this.types = types;
         this.context = context;
         this.reservation = context.createReservation();

@@ -1,8 +1,9 @@
 package io.nyala.execution.buffer;
 
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
@@ -12,7 +13,7 @@ import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.spill.SpillBlock;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.objects.ObjectIterator;
 import it.unimi.dsi.fastutil.objects.ObjectIterators;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class SpillableRows implements AutoCloseable {
     private static final int MAX_PENDING_WRITE_COUNT = 64;
 
     private final List<DataType> types;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final SpillSpace space;
     private final long chunkBytes;
 
@@ -75,11 +76,11 @@ public final class SpillableRows implements AutoCloseable {
         boolean isSealed;
     }
 
-    public SpillableRows(List<DataType> types, NodeContext context) {
+    public SpillableRows(List<DataType> types, PlanNodeContext context) {
         this(types, getChunkBytes(context), context);
     }
 
-    SpillableRows(List<DataType> types, long chunkBytes, NodeContext context) {
+    SpillableRows(List<DataType> types, long chunkBytes, PlanNodeContext context) {
         this.types = types;
         this.context = context;
         space = context.spillSpace();
@@ -88,7 +89,7 @@ public final class SpillableRows implements AutoCloseable {
     }
 
     /** Returns about how many heap bytes of rows are written at a time. */
-    public static long getChunkBytes(NodeContext context) {
+    public static long getChunkBytes(PlanNodeContext context) {
         return Math.min(
                 context.spillSpace().getThresholdBytes(),
                 Math.clamp(

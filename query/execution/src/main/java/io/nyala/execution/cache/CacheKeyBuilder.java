@@ -1,10 +1,10 @@
 package io.nyala.execution.cache;
 
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.plan.PlanNode;
-import io.nyala.vector.ValueCodec;
+import io.nyala.vector.codec.ValueCodec;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.nyala.execution.cache;
 
 import com.google.protobuf.ByteString;
 import io.nyala.vector.Batch;
-import io.nyala.vector.BatchCodec;
+import io.nyala.vector.codec.BatchCodec;
 import java.util.List;
 
 /** Encoded batches. Each reader decodes its own copy, so no vector or aggregate state is shared between queries. */

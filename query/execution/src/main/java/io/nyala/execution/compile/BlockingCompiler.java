@@ -4,9 +4,9 @@ import io.nyala.execution.aggregate.AggregateLayout;
 import io.nyala.execution.aggregate.Aggregation;
 import io.nyala.execution.aggregate.PartialAggregateOperator;
 import io.nyala.execution.aggregate.PartialTables;
-import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.WriteSinkFactory;
 import io.nyala.execution.sort.SortedRows;
@@ -29,15 +29,15 @@ import java.util.Objects;
 final class BlockingCompiler {
     private BlockingCompiler() {}
 
-    static RowStream compileAggregate(PipelineCompiler compiler, PlanNode.Aggregate node, Demand demand) {
-        NodeContext context = compiler.createContext(node);
+    static RowStream compileAggregate(PipelineCompiler compiler, PlanNode.Aggregate node, InputRequirements demand) {
+        PlanNodeContext context = compiler.createContext(node);
         AggregateLayout layout = new AggregateLayout(node);
         boolean keepsOrder = false;
         for (AggregateCall call : node.calls()) {
             keepsOrder |=
                     AggregateLayout.isOrderSensitive(call) && call.orderBy().isEmpty();
         }
-        Demand inputDemand = Demand.of(layout.getInputColumns(), keepsOrder)
+        InputRequirements inputDemand = InputRequirements.of(layout.getInputColumns(), keepsOrder)
                 .withFilters(demand.translateFilters(node.keys(), node.keys()));
         RowStream input = compiler.compileNode(node.input(), inputDemand).selectColumns(layout.getInputColumns());
         if (node.step() == AggregateStep.PARTIAL || node.step() == AggregateStep.MERGE) {
@@ -58,14 +58,19 @@ final class BlockingCompiler {
     }
 
     static RowStream compileSort(
-            PipelineCompiler compiler, PlanNode.Unary node, List<SortKey> keys, long rowLimit, Demand demand) {
-        NodeContext context = compiler.createContext(node);
-        Demand inputDemand = Demand.of(demand.columns(), false).addColumns(getKeyColumns(keys));
+            PipelineCompiler compiler,
+            PlanNode.Unary node,
+            List<SortKey> keys,
+            long rowLimit,
+            InputRequirements demand) {
+        PlanNodeContext context = compiler.createContext(node);
+        InputRequirements inputDemand =
+                InputRequirements.of(demand.columns(), false).addColumns(getKeyColumns(keys));
         boolean isTopN = rowLimit > 0 && rowLimit <= TopNOperator.MAX_ROW_LIMIT && !keys.isEmpty();
         TopNThreshold threshold = isTopN ? new TopNThreshold(keys.getFirst()) : null;
         if (threshold != null) {
             inputDemand = inputDemand.withFilters(
-                    List.of(new Demand.PendingFilter(keys.getFirst().column(), threshold)));
+                    List.of(new InputRequirements.PendingFilter(keys.getFirst().column(), threshold)));
         }
         RowStream input = compiler.compileNode(node.input(), inputDemand).retainColumns(inputDemand.columns());
         if (threshold != null) {
@@ -83,9 +88,10 @@ final class BlockingCompiler {
                 outputs);
     }
 
-    static RowStream compileWindow(PipelineCompiler compiler, PlanNode.Window node, Demand demand) {
-        NodeContext context = compiler.createContext(node);
-        Demand inputDemand = Demand.of(demand.columns(), node.orderBy().isEmpty())
+    static RowStream compileWindow(PipelineCompiler compiler, PlanNode.Window node, InputRequirements demand) {
+        PlanNodeContext context = compiler.createContext(node);
+        InputRequirements inputDemand = InputRequirements.of(
+                        demand.columns(), node.orderBy().isEmpty())
                 .addColumns(WindowLayout.getUsedColumns(node))
                 .withFilters(demand.translateFilters(node.partitionBy(), node.partitionBy()));
         RowStream input = compiler.compileNode(node.input(), inputDemand).retainColumns(inputDemand.columns());
@@ -103,7 +109,7 @@ final class BlockingCompiler {
     }
 
     static RowStream compileTableWrite(PipelineCompiler compiler, PlanNode.TableWrite node) {
-        NodeContext context = compiler.createContext(node);
+        PlanNodeContext context = compiler.createContext(node);
         FragmentEnvironment environment = compiler.environment;
         WriteContext writeContext =
                 Objects.requireNonNull(environment.assignment().writeContext(), "a TableWrite has no WriteContext");
@@ -111,7 +117,7 @@ final class BlockingCompiler {
         List<Column> columns = node.input().getOutputColumns();
         RowStream input = keys.isEmpty()
                 ? compiler.compileAllColumns(node.input(), false)
-                : compileSort(compiler, node, keys, Long.MAX_VALUE, Demand.of(columns, true))
+                : compileSort(compiler, node, keys, Long.MAX_VALUE, InputRequirements.of(columns, true))
                         .selectColumns(columns);
         WriteSinkFactory sink = environment.tableAccess().createWrite(node, writeContext, context);
         return compiler.openStreamAfter(

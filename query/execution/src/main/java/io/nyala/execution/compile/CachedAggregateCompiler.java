@@ -1,16 +1,15 @@
 package io.nyala.execution.compile;
 
 import com.google.protobuf.ByteString;
-import io.nyala.execution.FragmentAssignment;
 import io.nyala.execution.aggregate.AggregateLayout;
 import io.nyala.execution.aggregate.PartialAggregateOperator;
 import io.nyala.execution.cache.AggregateCache;
 import io.nyala.execution.cache.AggregateLookup;
 import io.nyala.execution.cache.AggregateLookup.FileGroup;
 import io.nyala.execution.cache.StateRecorder;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PipelineThrottle;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
@@ -20,7 +19,7 @@ import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.BatchCodec;
+import io.nyala.vector.codec.BatchCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -50,7 +49,7 @@ final class CachedAggregateCompiler {
     }
 
     /** Compiles any aggregate. Runtime filters from above bypass the cache, since they are not part of its keys. */
-    static RowStream compileAggregate(PipelineCompiler compiler, PlanNode.Aggregate node, Demand demand) {
+    static RowStream compileAggregate(PipelineCompiler compiler, PlanNode.Aggregate node, InputRequirements demand) {
         FragmentAssignment assignment = compiler.environment.assignment();
         AggregateCache cache = assignment.aggregateCache();
         PlanNode.TableScan scan = AggregateCache.findFactScan(node);
@@ -84,8 +83,8 @@ final class CachedAggregateCompiler {
         return new RowStream(List.copyOf(scanPipelines), columns, false);
     }
 
-    private RowStream compileStates(PlanNode.TableScan scan, Demand demand) {
-        NodeContext context = compiler.createUnreportedContext();
+    private RowStream compileStates(PlanNode.TableScan scan, InputRequirements demand) {
+        PlanNodeContext context = compiler.createUnreportedContext();
         List<Pipeline> pipelines = new ArrayList<>();
         if (lookup.getMissingGroups().isEmpty()) {
             closeBuildInputs();
@@ -106,7 +105,7 @@ final class CachedAggregateCompiler {
                 () -> new PartialAggregateOperator(layout, context, null), context.statistics(), states.columns());
     }
 
-    private RowStream compileMissingGroups(PlanNode.TableScan scan, Demand demand) {
+    private RowStream compileMissingGroups(PlanNode.TableScan scan, InputRequirements demand) {
         compiler.cachedAggregatesByScanId.put(scan.scanId(), this);
         RowStream states = BlockingCompiler.compileAggregate(compiler, node, demand);
         Set<Pipeline> aggregatingPipelines = new HashSet<>(states.pipelines());

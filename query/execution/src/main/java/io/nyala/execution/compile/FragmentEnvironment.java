@@ -1,10 +1,9 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.FragmentAssignment;
-import io.nyala.execution.TableAccess;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.pipeline.InstanceCounts;
 import io.nyala.execution.pipeline.NodeStatistics;
+import io.nyala.execution.scan.TableAccess;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.function.EvaluationContext;
 import io.nyala.plan.PlanNode;

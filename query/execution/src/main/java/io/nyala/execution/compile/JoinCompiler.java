@@ -1,12 +1,12 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.join.JoinBuild;
 import io.nyala.execution.join.JoinLayout;
 import io.nyala.execution.join.JoinProbe;
 import io.nyala.execution.join.JoinTable;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
 import io.nyala.plan.AsofKey;
@@ -23,23 +23,24 @@ import java.util.Set;
 final class JoinCompiler {
     private JoinCompiler() {}
 
-    static RowStream compileJoin(PipelineCompiler compiler, PlanNode.Join node, Demand demand) {
-        NodeContext context = compiler.createContext(node);
-        Demand inputDemand = demand.addColumns(getInputColumns(node)).withFilters(addEquivalentFilters(node, demand));
+    static RowStream compileJoin(PipelineCompiler compiler, PlanNode.Join node, InputRequirements demand) {
+        PlanNodeContext context = compiler.createContext(node);
+        InputRequirements inputDemand =
+                demand.addColumns(getInputColumns(node)).withFilters(addEquivalentFilters(node, demand));
         JoinBuild storedBuild = compiler.recursionScope.findJoinBuild(node);
         RowStream buildInput = storedBuild == null ? compileBuild(compiler, node, inputDemand) : null;
         JoinBuild build = buildInput == null
                 ? Objects.requireNonNull(storedBuild)
                 : new JoinBuild(node, buildInput.columns(), context);
 
-        List<Demand.PendingFilter> probeFilters = new ArrayList<>(inputDemand.filters());
+        List<InputRequirements.PendingFilter> probeFilters = new ArrayList<>(inputDemand.filters());
         boolean dropsUnmatchedRows = !node.kind().keepsUnmatchedLeftRows();
         for (int index = 0;
                 buildInput != null && dropsUnmatchedRows && index < node.keys().size();
                 index++) {
             JoinKey key = node.keys().get(index);
             if (key.nullMatching() == NullMatching.NEVER) {
-                probeFilters.add(new Demand.PendingFilter(key.left(), build.getKeyFilter(index)));
+                probeFilters.add(new InputRequirements.PendingFilter(key.left(), build.getKeyFilter(index)));
             }
         }
         RowStream probe = compiler.compileNode(node.left(), inputDemand.withFilters(probeFilters));
@@ -73,8 +74,8 @@ final class JoinCompiler {
                 : stream;
     }
 
-    private static RowStream compileBuild(PipelineCompiler compiler, PlanNode.Join node, Demand demand) {
-        Demand buildDemand = new Demand(
+    private static RowStream compileBuild(PipelineCompiler compiler, PlanNode.Join node, InputRequirements demand) {
+        InputRequirements buildDemand = new InputRequirements(
                 demand.columns(),
                 demand.filters().stream()
                         .filter(filter -> node.canFilterRightBy(filter.column()))
@@ -85,7 +86,11 @@ final class JoinCompiler {
 
     /** Adds the pipeline that emits build rows, or joins partitions, once every pipeline of stream has ended. */
     private static RowStream addFinalOutput(
-            PipelineCompiler compiler, RowStream stream, JoinProbe probe, boolean hasBuildOutput, NodeContext context) {
+            PipelineCompiler compiler,
+            RowStream stream,
+            JoinProbe probe,
+            boolean hasBuildOutput,
+            PlanNodeContext context) {
         Pipeline finalPipeline = compiler.openStreamAfter(
                         stream.getCompletionFuture(), probe::createFinalOutput, context, stream.columns())
                 .pipelines()
@@ -115,14 +120,15 @@ final class JoinCompiler {
      * is valid for outer joins too: a row that loses its partner is padded with NULL, which the filter rejects. A
      * filter that accepts NULL goes only to a probe side whose rows cannot affect other output rows.
      */
-    private static List<Demand.PendingFilter> addEquivalentFilters(PlanNode.Join node, Demand demand) {
+    private static List<InputRequirements.PendingFilter> addEquivalentFilters(
+            PlanNode.Join node, InputRequirements demand) {
         if (demand.filters().isEmpty()) {
             return List.of();
         }
         List<Column> outputs = node.getOutputColumns();
-        List<Demand.PendingFilter> outputFilters = demand.translateFilters(outputs, outputs);
-        List<Demand.PendingFilter> filters = new ArrayList<>();
-        for (Demand.PendingFilter filter : outputFilters) {
+        List<InputRequirements.PendingFilter> outputFilters = demand.translateFilters(outputs, outputs);
+        List<InputRequirements.PendingFilter> filters = new ArrayList<>();
+        for (InputRequirements.PendingFilter filter : outputFilters) {
             if (!filter.filter().rejectsNull()) {
                 if (!JoinTable.hasBuildOutput(node.kind())
                         && node.left().getOutputColumns().contains(filter.column())) {
@@ -135,7 +141,8 @@ final class JoinCompiler {
                 boolean isLeft = key.left().equals(filter.column());
                 if (key.nullMatching() == NullMatching.NEVER
                         && (isLeft || key.right().equals(filter.column()))) {
-                    filters.add(new Demand.PendingFilter(isLeft ? key.right() : key.left(), filter.filter()));
+                    filters.add(
+                            new InputRequirements.PendingFilter(isLeft ? key.right() : key.left(), filter.filter()));
                 }
             }
         }

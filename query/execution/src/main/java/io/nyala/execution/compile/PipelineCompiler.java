@@ -1,14 +1,14 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.exchange.ExchangeInput;
 import io.nyala.execution.exchange.ExchangeOutput;
 import io.nyala.execution.exchange.LocalExchange;
 import io.nyala.execution.pipeline.DeferredSourceFactory;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.function.expression.Expression.Column;
@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 
 /**
  * Turns a plan into pipelines and schedules them in one TaskGroup. Required columns and runtime filters travel down the
- * plan in a Demand, and open pipelines travel up in a RowStream until a sink closes them.
+ * plan in a InputRequirements, and open pipelines travel up in a RowStream until a sink closes them.
  */
 public final class PipelineCompiler {
     final FragmentEnvironment environment;
@@ -42,7 +42,7 @@ public final class PipelineCompiler {
         PipelineCompiler compiler = new PipelineCompiler(environment, group, RecursionScope.NONE);
         Fragment fragment = environment.assignment().fragment();
         RowStream stream = compiler.compileAllColumns(fragment.root(), fragment.output() == Fragment.Output.RESULT);
-        NodeContext context = compiler.createContext(fragment.root());
+        PlanNodeContext context = compiler.createContext(fragment.root());
         if (fragment.output() == Fragment.Output.LOCAL) {
             SpillableRows rows = new SpillableRows(Columns.getTypes(stream.columns()), context);
             return Pipeline.schedulePipelines(stream.pipelines(), rows.createSinkFactory(), context)
@@ -59,11 +59,11 @@ public final class PipelineCompiler {
 
     RowStream compileAllColumns(PlanNode node, boolean keepsOrder) {
         List<Column> columns = node.getOutputColumns();
-        return compileNode(node, Demand.of(columns, keepsOrder)).selectColumns(columns);
+        return compileNode(node, InputRequirements.of(columns, keepsOrder)).selectColumns(columns);
     }
 
     /** Returns a stream with at least the demanded columns of node, in any order. */
-    RowStream compileNode(PlanNode planNode, Demand demand) {
+    RowStream compileNode(PlanNode planNode, InputRequirements demand) {
         SpillableRows storedRows = recursionScope.findRows(planNode);
         if (storedRows != null) {
             return openStream(storedRows.createSourceFactory(), createUnreportedContext(), planNode.getOutputColumns());
@@ -98,17 +98,17 @@ public final class PipelineCompiler {
         };
     }
 
-    NodeContext createContext(PlanNode node) {
+    PlanNodeContext createContext(PlanNode node) {
         return createContext(node.getClass().getSimpleName(), getStatistics(node));
     }
 
     /** Returns the context of a step that is not a plan node, and so has no place in the statistics. */
-    NodeContext createUnreportedContext() {
+    PlanNodeContext createUnreportedContext() {
         return createContext("a row buffer", new NodeStatistics());
     }
 
-    private NodeContext createContext(String operatorName, NodeStatistics statistics) {
-        return new NodeContext(
+    private PlanNodeContext createContext(String operatorName, NodeStatistics statistics) {
+        return new PlanNodeContext(
                 operatorName,
                 group,
                 environment.memory(),
@@ -122,7 +122,7 @@ public final class PipelineCompiler {
         return Objects.requireNonNull(environment.statistics().get(node));
     }
 
-    RowStream openStream(SourceFactory source, NodeContext context, List<Column> columns) {
+    RowStream openStream(SourceFactory source, PlanNodeContext context, List<Column> columns) {
         return new RowStream(List.of(new Pipeline(source, context, environment.instanceCounts())), columns, false);
     }
 
@@ -130,7 +130,7 @@ public final class PipelineCompiler {
     RowStream openStreamAfter(
             CompletableFuture<?> dependency,
             Supplier<SourceFactory> source,
-            NodeContext context,
+            PlanNodeContext context,
             List<Column> columns) {
         RowStream stream = openStream(new DeferredSourceFactory(source), context, columns);
         stream.pipelines().getFirst().addDependency(dependency);
@@ -138,7 +138,7 @@ public final class PipelineCompiler {
     }
 
     /** Lets several instances consume a generated stream, whose operators may have multiplied its rows. */
-    RowStream parallelizeStream(RowStream stream, Demand demand) {
+    RowStream parallelizeStream(RowStream stream, InputRequirements demand) {
         if (!stream.isGenerated() || demand.keepsOrder() || group.getThreadCount() == 1) {
             return stream;
         }
@@ -148,7 +148,7 @@ public final class PipelineCompiler {
     /** Closes the pipelines of stream, and returns one pipeline that reads all their rows. */
     RowStream exchangeLocally(RowStream stream) {
         LocalExchange exchange = new LocalExchange();
-        NodeContext context = createUnreportedContext();
+        PlanNodeContext context = createUnreportedContext();
         group.submitAction(
                 Pipeline.schedulePipelines(stream.pipelines(), exchange.createSinkFactory(), context), () -> {});
         return new RowStream(

@@ -1,20 +1,20 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.join.JoinBuild;
 import io.nyala.execution.join.JoinTable;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class RecursiveSource {
     private final PipelineCompiler compiler;
     private final PlanNode.RecursiveUnion node;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final List<DataType> types;
     private final RecursionScope scope;
     private final SpillableRows anchorRows;

@@ -8,12 +8,12 @@ import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.filter.RuntimeFilter;
 import io.nyala.execution.operator.SelectOperator;
 import io.nyala.execution.operator.VirtualTableSource;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.NodeStatistics;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.scan.ScanSplit;
-import io.nyala.function.ConstantFolder;
+import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
@@ -32,9 +32,9 @@ import java.util.function.Supplier;
 final class SourceCompiler {
     private SourceCompiler() {}
 
-    static RowStream compileTableScan(PipelineCompiler compiler, PlanNode.TableScan node, Demand demand) {
+    static RowStream compileTableScan(PipelineCompiler compiler, PlanNode.TableScan node, InputRequirements demand) {
         FragmentEnvironment environment = compiler.environment;
-        NodeContext context = compiler.createContext(node);
+        PlanNodeContext context = compiler.createContext(node);
         Function<List<ScanSplit>, RowStream> scanOpener = splits -> openFilteredStream(
                 compiler,
                 context,
@@ -48,7 +48,8 @@ final class SourceCompiler {
     }
 
     /** The bounds of runtime filters extend the filter hint, so that a join with pg_class reads few catalog rows. */
-    static RowStream compileVirtualScan(PipelineCompiler compiler, PlanNode.VirtualScan node, Demand demand) {
+    static RowStream compileVirtualScan(
+            PipelineCompiler compiler, PlanNode.VirtualScan node, InputRequirements demand) {
         return openFilteredStream(compiler, compiler.createContext(node), node.outputs(), demand, filters -> {
             List<Expression> hints = new ArrayList<>(Expressions.splitConjuncts(node.filterHint()));
             for (ColumnFilter filter : filters) {
@@ -62,18 +63,18 @@ final class SourceCompiler {
     /** Creates the source once the runtime filters on outputs are complete. */
     private static RowStream openFilteredStream(
             PipelineCompiler compiler,
-            NodeContext context,
+            PlanNodeContext context,
             List<Expression.Column> outputs,
-            Demand demand,
+            InputRequirements demand,
             Function<List<ColumnFilter>, SourceFactory> sourceCreator) {
-        List<Demand.PendingFilter> pendingFilters = demand.translateFilters(outputs, outputs);
+        List<InputRequirements.PendingFilter> pendingFilters = demand.translateFilters(outputs, outputs);
         CompletableFuture<?>[] filterFutures = new CompletableFuture<?>[pendingFilters.size()];
         for (int index = 0; index < filterFutures.length; index++) {
             filterFutures[index] = pendingFilters.get(index).filter().subscribe();
         }
         Supplier<SourceFactory> source = () -> {
             List<ColumnFilter> filters = new ArrayList<>();
-            for (Demand.PendingFilter pending : pendingFilters) {
+            for (InputRequirements.PendingFilter pending : pendingFilters) {
                 RuntimeFilter filter = pending.filter().getFilter();
                 if (filter != null) {
                     filters.add(new ColumnFilter(pending.column(), filter));
@@ -85,7 +86,7 @@ final class SourceCompiler {
     }
 
     static RowStream compileValues(PipelineCompiler compiler, PlanNode.Values node) {
-        NodeContext context = compiler.createContext(node);
+        PlanNodeContext context = compiler.createContext(node);
         SourceFactory source = new RangeSourceFactory(node.rows().size(), true, (firstRow, rowCount) -> {
             Vector[] columns = new Vector[node.outputs().size()];
             for (int column = 0; column < columns.length; column++) {
@@ -122,7 +123,7 @@ final class SourceCompiler {
         ExchangeSource exchange = Objects.requireNonNull(
                 compiler.environment.assignment().sources().get(node.fragmentId()),
                 "a RemoteSource has no ExchangeSource");
-        NodeContext context = compiler.createContext(node);
+        PlanNodeContext context = compiler.createContext(node);
         SourceFactory input =
                 node.mergeKeys().isEmpty() ? new ExchangeInput(exchange) : new MergingInput(exchange, node, context);
         return compiler.openStream(input, context, node.outputs());

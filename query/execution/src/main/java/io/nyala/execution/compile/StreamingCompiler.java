@@ -1,19 +1,19 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.operator.ExpandOperator;
 import io.nyala.execution.operator.ListUnnestOperator;
 import io.nyala.execution.operator.ProjectOperator;
 import io.nyala.execution.operator.SelectOperator;
 import io.nyala.execution.operator.SharedLimit;
 import io.nyala.execution.operator.UnnestOperator;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.sort.RankFilterOperator;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.ExpressionCompiler;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
@@ -29,12 +29,12 @@ import java.util.function.Supplier;
 final class StreamingCompiler {
     private StreamingCompiler() {}
 
-    static RowStream compileFilter(PipelineCompiler compiler, PlanNode.Filter node, Demand demand) {
+    static RowStream compileFilter(PipelineCompiler compiler, PlanNode.Filter node, InputRequirements demand) {
         List<Column> outputs = Columns.retainColumns(node.getOutputColumns(), demand.columns());
         return compileProjection(compiler, node, node, outputs, outputs, demand);
     }
 
-    static RowStream compileProject(PipelineCompiler compiler, PlanNode.Project node, Demand demand) {
+    static RowStream compileProject(PipelineCompiler compiler, PlanNode.Project node, InputRequirements demand) {
         List<Column> outputs = new ArrayList<>();
         List<Expression> expressions = new ArrayList<>();
         for (int index = 0; index < node.outputs().size(); index++) {
@@ -43,11 +43,11 @@ final class StreamingCompiler {
                 expressions.add(node.expressions().get(index));
             }
         }
-        Demand inputDemand = demand.withFilters(demand.translateFilters(outputs, expressions));
+        InputRequirements inputDemand = demand.withFilters(demand.translateFilters(outputs, expressions));
         return compileProjection(compiler, node, node.input(), outputs, expressions, inputDemand);
     }
 
-    static RowStream compileUnnest(PipelineCompiler compiler, PlanNode.Unnest node, Demand demand) {
+    static RowStream compileUnnest(PipelineCompiler compiler, PlanNode.Unnest node, InputRequirements demand) {
         Set<Column> argumentColumns = new HashSet<>();
         for (PlanNode.SetCall call : node.calls()) {
             call.arguments().forEach(argument -> Expressions.collectColumns(argument, argumentColumns));
@@ -74,25 +74,25 @@ final class StreamingCompiler {
                 () -> new ExpandOperator(node, input.columns(), context), compiler.getStatistics(node), node.outputs());
     }
 
-    static RowStream compileRankFilter(PipelineCompiler compiler, PlanNode.RankFilter node, Demand demand) {
-        Demand inputDemand = Demand.of(demand.columns(), false)
+    static RowStream compileRankFilter(PipelineCompiler compiler, PlanNode.RankFilter node, InputRequirements demand) {
+        InputRequirements inputDemand = InputRequirements.of(demand.columns(), false)
                 .addColumns(node.partitionBy())
                 .addColumns(List.of(node.key().column()));
         RowStream input = compiler.compileNode(node.input(), inputDemand);
-        NodeContext context = compiler.createContext(node);
+        PlanNodeContext context = compiler.createContext(node);
         return input.addOperator(
                 () -> new RankFilterOperator(node, input.columns(), context), context.statistics(), input.columns());
     }
 
-    static RowStream compileLimit(PipelineCompiler compiler, PlanNode.Limit node, Demand demand) {
-        RowStream input = compiler.compileNode(node.input(), Demand.of(demand.columns(), true));
+    static RowStream compileLimit(PipelineCompiler compiler, PlanNode.Limit node, InputRequirements demand) {
+        RowStream input = compiler.compileNode(node.input(), InputRequirements.of(demand.columns(), true));
         SharedLimit limit = new SharedLimit(node.offset(), node.rowCount());
         input.pipelines().forEach(pipeline -> pipeline.addStopCondition(limit::isReached));
         return input.addOperator(limit::createOperator, compiler.getStatistics(node), input.columns());
     }
 
     /** Inputs run concurrently, except that generated ones keep their order, as they would in PostgreSQL. */
-    static RowStream compileUnionAll(PipelineCompiler compiler, PlanNode.UnionAll node, Demand demand) {
+    static RowStream compileUnionAll(PipelineCompiler compiler, PlanNode.UnionAll node, InputRequirements demand) {
         List<Column> outputs = Columns.retainColumns(node.outputs(), demand.columns());
         int[] outputIndexes = Columns.getIndexes(node.outputs(), outputs);
         List<Pipeline> pipelines = new ArrayList<>();
@@ -101,7 +101,7 @@ final class StreamingCompiler {
             List<Column> inputColumns = Arrays.stream(outputIndexes)
                     .mapToObj(node.inputColumns().get(inputIndex)::get)
                     .toList();
-            Demand inputDemand = Demand.of(inputColumns, demand.keepsOrder())
+            InputRequirements inputDemand = InputRequirements.of(inputColumns, demand.keepsOrder())
                     .withFilters(demand.translateFilters(outputs, inputColumns));
             RowStream input = compiler.compileNode(node.inputs().get(inputIndex), inputDemand);
             int[] columnIndexes = Columns.getIndexes(input.columns(), inputColumns);
@@ -124,7 +124,7 @@ final class StreamingCompiler {
             PlanNode source,
             List<Column> outputs,
             List<? extends Expression> expressions,
-            Demand demand) {
+            InputRequirements demand) {
         PlanNode.Filter filter =
                 source instanceof PlanNode.Filter candidate && compiler.recursionScope.findRows(source) == null
                         ? candidate
@@ -142,7 +142,7 @@ final class StreamingCompiler {
         }
         RowStream input = compiler.compileNode(
                 filter == null ? source : filter.input(),
-                new Demand(usedColumns, demand.filters(), demand.keepsOrder()));
+                new InputRequirements(usedColumns, demand.filters(), demand.keepsOrder()));
         if (filter == null && selectedColumns.size() == expressions.size()) {
             int[] columnIndexes = Columns.getIndexes(input.columns(), selectedColumns);
             return input.addOperator(() -> new SelectOperator(columnIndexes), compiler.getStatistics(node), outputs);

@@ -1,11 +1,11 @@
 package io.nyala.execution.exchange;
 
-import io.nyala.execution.buffer.BatchSplitter;
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.BatchSplitter;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowPartitioner;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.execution.sort.SortedMerge;
@@ -13,8 +13,8 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +32,11 @@ public final class ExchangeOutput implements SinkFactory {
     private final int[] hashIndexes;
     private final boolean isPartitioned;
     private final boolean isSorted;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final @Nullable KeyRouter router;
 
     /** Receives batches of the output columns of fragment's root. */
-    public ExchangeOutput(Fragment fragment, ExchangeSink exchange, NodeContext context) {
+    public ExchangeOutput(Fragment fragment, ExchangeSink exchange, PlanNodeContext context) {
         List<Column> columns = fragment.root().getOutputColumns();
         this.exchange = exchange;
         this.context = context;

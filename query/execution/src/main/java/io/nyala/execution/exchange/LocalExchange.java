@@ -1,7 +1,7 @@
 package io.nyala.execution.exchange;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;

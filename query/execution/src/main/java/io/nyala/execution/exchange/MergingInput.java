@@ -1,7 +1,7 @@
 package io.nyala.execution.exchange;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.pipeline.Sources;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The source of a RemoteSource node with mergeKeys. One instance merges the sorted streams of its senders. */
-public record MergingInput(ExchangeSource exchange, PlanNode.RemoteSource node, NodeContext context)
+public record MergingInput(ExchangeSource exchange, PlanNode.RemoteSource node, PlanNodeContext context)
         implements SourceFactory {
     @Override
     public int getUsefulInstanceCount() {

@@ -1,6 +1,6 @@
 package io.nyala.execution.filter;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.LongRange;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;

@@ -5,8 +5,8 @@ import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** The runtime filter of a join key. It rejects NULL, and the values outside range unless that is empty. */

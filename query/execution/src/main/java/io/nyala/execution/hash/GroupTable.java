@@ -1,9 +1,9 @@
 package io.nyala.execution.hash;
 
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.vector.DataType;
-import io.nyala.vector.PhysicalType;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
 import java.util.List;
 
 /** Numbers distinct keys 0, 1, 2 and so on. Confined to one thread at a time. */

@@ -1,13 +1,13 @@
 package io.nyala.execution.hash;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVectorBuilder;
-import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.nyala.execution.hash;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.function.kernel.Vectors;
+import io.nyala.execution.batch.Batches;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;

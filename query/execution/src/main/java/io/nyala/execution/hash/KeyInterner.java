@@ -1,13 +1,13 @@
 package io.nyala.execution.hash;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.nyala.execution.hash;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.LongVector;

@@ -1,12 +1,12 @@
 package io.nyala.execution.hash;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.PhysicalType;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

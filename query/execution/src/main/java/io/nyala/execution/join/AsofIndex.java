@@ -2,7 +2,7 @@ package io.nyala.execution.join;
 
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.sort.RowSorter;
 import io.nyala.execution.sort.SortColumn;
 import io.nyala.plan.AsofKey;

@@ -1,13 +1,13 @@
 package io.nyala.execution.join;
 
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /** What the structures over the rowCount rows of one build side need in order to be filled in parallel. */
-record BuildScope(int rowCount, NodeContext context, MemoryReservation reservation) {
+record BuildScope(int rowCount, PlanNodeContext context, MemoryReservation reservation) {
     private static final int ROWS_PER_JOB = 32 * 1024;
 
     /** Below this row count, atomic updates cost more than further threads gain. */

@@ -1,14 +1,14 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.MappingOperator;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** Drops most rows whose keys repeat, in bounded memory: it forgets the keys whenever its table is full. */
@@ -17,11 +17,11 @@ final class DuplicateFilter extends MappingOperator {
 
     private final List<DataType> keyTypes;
     private final int[] keyIndexes;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private MemoryReservation reservation;
     private GroupTable table;
 
-    DuplicateFilter(List<Column> columns, List<Column> keys, NodeContext context) {
+    DuplicateFilter(List<Column> columns, List<Column> keys, PlanNodeContext context) {
         this.context = context;
         keyTypes = Columns.getTypes(keys);
         keyIndexes = Columns.getIndexes(columns, keys);

@@ -1,7 +1,7 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.plan.JoinKind;
 import io.nyala.vector.Batch;

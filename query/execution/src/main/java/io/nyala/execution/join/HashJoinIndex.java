@@ -1,6 +1,6 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.KeyEquality;
 import io.nyala.execution.hash.KeyHasher;
 import io.nyala.execution.hash.SlotCounts;

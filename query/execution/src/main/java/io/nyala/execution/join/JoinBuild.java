@@ -1,9 +1,9 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.SpillableRows;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.execution.pipeline.Sources;
@@ -23,7 +23,7 @@ public final class JoinBuild implements SinkFactory {
     final JoinSide side;
     private final PlanNode.Join join;
     private final List<Column> columns;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final SpillableRows firstRows;
     private final WorkingSet workingSet;
     private final CompletableFuture<Void> readyFuture = new CompletableFuture<>();
@@ -31,7 +31,7 @@ public final class JoinBuild implements SinkFactory {
     private @Nullable JoinTable table;
 
     /** @param columns the layout of the input's batches */
-    public JoinBuild(PlanNode.Join join, List<Column> columns, NodeContext context) {
+    public JoinBuild(PlanNode.Join join, List<Column> columns, PlanNodeContext context) {
         this.join = join;
         this.columns = columns;
         this.context = context;

@@ -1,9 +1,9 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.Operator;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.function.expression.Expression.Column;
@@ -35,7 +35,7 @@ public record JoinLayout(
     }
 
     /** @param matches null if table holds all build rows that the probe rows can match */
-    Operator createProbe(JoinTable table, @Nullable ProbeMatches matches, NodeContext context) {
+    Operator createProbe(JoinTable table, @Nullable ProbeMatches matches, PlanNodeContext context) {
         PairFinder finder = new PairFinder(this, table, context.evaluationContext());
         return join.kind().emitsLeftColumns() && join.kind().emitsRightColumns()
                 ? new PairJoinOperator(this, table, finder, matches)

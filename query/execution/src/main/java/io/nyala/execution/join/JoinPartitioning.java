@@ -1,7 +1,7 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.batch.Columns;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKind;
@@ -32,16 +32,16 @@ final class JoinPartitioning {
         }
     }
 
-    JoinSide createBuildSide(List<Column> columns, NodeContext context) {
+    JoinSide createBuildSide(List<Column> columns, PlanNodeContext context) {
         return createSide(columns, JoinKey::right, JoinKind.MARK, context);
     }
 
-    JoinSide createProbeSide(List<Column> columns, NodeContext context) {
+    JoinSide createProbeSide(List<Column> columns, PlanNodeContext context) {
         return createSide(columns, JoinKey::left, JoinKind.RIGHT_MARK, context);
     }
 
     private JoinSide createSide(
-            List<Column> columns, Function<JoinKey, Column> keyColumn, JoinKind sampledKind, NodeContext context) {
+            List<Column> columns, Function<JoinKey, Column> keyColumn, JoinKind sampledKind, PlanNodeContext context) {
         int[] keyIndexes =
                 Columns.getIndexes(columns, keys.stream().map(keyColumn).toList());
         return new JoinSide(Columns.getTypes(columns), keyIndexes, needsSamples && join.kind() == sampledKind, context);

@@ -1,7 +1,7 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Operator;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.vector.Batch;
@@ -15,11 +15,11 @@ public final class JoinProbe implements AutoCloseable {
     private final JoinLayout layout;
     private final JoinBuild build;
     private final boolean ownsBuild;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final JoinSide side;
 
     /** @param ownsBuild whether no other probe reads build, so that its partitions may be released early */
-    public JoinProbe(JoinLayout layout, JoinBuild build, boolean ownsBuild, NodeContext context) {
+    public JoinProbe(JoinLayout layout, JoinBuild build, boolean ownsBuild, PlanNodeContext context) {
         this.layout = layout;
         this.build = build;
         this.ownsBuild = ownsBuild;

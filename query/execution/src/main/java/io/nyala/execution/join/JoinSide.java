@@ -1,15 +1,15 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.SpillableRows;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +19,12 @@ final class JoinSide implements AutoCloseable {
     private final List<DataType> types;
     private final int[] keyIndexes;
     private final boolean needsSamples;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final List<Batch> samples = new CopyOnWriteArrayList<>();
     private volatile boolean hasNullSample;
     private volatile @Nullable PartitionedRows partitions;
 
-    JoinSide(List<DataType> types, int[] keyIndexes, boolean needsSamples, NodeContext context) {
+    JoinSide(List<DataType> types, int[] keyIndexes, boolean needsSamples, PlanNodeContext context) {
         this.types = types;
         this.keyIndexes = keyIndexes;
         this.needsSamples = needsSamples;

@@ -1,12 +1,12 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.function.expression.Expression.Column;
@@ -40,7 +40,7 @@ public final class JoinTable implements AutoCloseable {
 
     private final PlanNode.Join join;
     private final List<Column> columns;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final RowStore store;
     private final MemoryReservation reservation;
     private final List<KeyFilter> keyFilters;
@@ -58,7 +58,7 @@ public final class JoinTable implements AutoCloseable {
      * @param columns the layout of the build side's batches
      * @param keyFilters one per key, or none
      */
-    JoinTable(PlanNode.Join join, List<Column> columns, List<KeyFilter> keyFilters, NodeContext context) {
+    JoinTable(PlanNode.Join join, List<Column> columns, List<KeyFilter> keyFilters, PlanNodeContext context) {
         this.join = join;
         this.columns = columns;
         this.context = context;

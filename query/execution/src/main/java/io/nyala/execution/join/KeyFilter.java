@@ -1,10 +1,10 @@
 package io.nyala.execution.join;
 
 import io.nyala.execution.filter.BitmapFilter;
-import io.nyala.execution.filter.BloomFilter;
 import io.nyala.execution.filter.FilterProvider;
 import io.nyala.execution.filter.KeyBitmap;
 import io.nyala.execution.filter.RuntimeFilter;
+import io.nyala.execution.filter.WordBloomFilter;
 import io.nyala.execution.hash.LongRange;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.vector.LongVector;
@@ -45,7 +45,7 @@ public final class KeyFilter implements FilterProvider {
         if (bitmap != null) {
             return new BitmapFilter(bitmap, range);
         }
-        return bloomWords == null ? null : new BloomFilter(bloomWords, range);
+        return bloomWords == null ? null : new WordBloomFilter(bloomWords, range);
     }
 
     void adoptIndex(DenseJoinIndex index) {
@@ -70,11 +70,11 @@ public final class KeyFilter implements FilterProvider {
         if (rowCount > MAX_BLOOM_ROW_COUNT) {
             return Pipeline.READY;
         }
-        long[] words = BloomFilter.allocateWords(rowCount, scope.reservation());
+        long[] words = WordBloomFilter.allocateWords(rowCount, scope.reservation());
         bloomWords = words;
         return scope.processRows((firstRow, endRow) -> {
             int[] rows = RowRanges.getRange(firstRow, endRow - firstRow);
-            BloomFilter.addValues(words, key.gatherRows(rows, endRow - firstRow), scope.isConcurrent());
+            WordBloomFilter.addValues(words, key.gatherRows(rows, endRow - firstRow), scope.isConcurrent());
         });
     }
 }

@@ -1,10 +1,10 @@
 package io.nyala.execution.join;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.RowFilter;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;

@@ -2,8 +2,8 @@ package io.nyala.execution.join;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.plan.JoinKind;
 import io.nyala.vector.Batch;

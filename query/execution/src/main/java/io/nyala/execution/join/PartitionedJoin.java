@@ -3,7 +3,7 @@ package io.nyala.execution.join;
 import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.pipeline.Sources;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * for each.
  */
 record PartitionedJoin(
-        JoinLayout layout, List<Column> buildColumns, JoinSide buildSide, JoinSide probeSide, NodeContext context) {
+        JoinLayout layout, List<Column> buildColumns, JoinSide buildSide, JoinSide probeSide, PlanNodeContext context) {
     /** @param parentRowCount the number of build rows before the last partitioning */
     private record Partition(
             SpillableRows build, SpillableRows probe, int level, long parentRowCount, boolean ownsBuild) {
@@ -125,7 +125,7 @@ record PartitionedJoin(
     }
 
     /** @param blockBytes the size of the table at which a block ends */
-    private Source joinBlocks(Partition partition, long blockBytes, NodeContext tableContext) {
+    private Source joinBlocks(Partition partition, long blockBytes, PlanNodeContext tableContext) {
         AsofKey asofKey = layout.join().asofKey();
         Source buildRows = asofKey == null || blockBytes == Long.MAX_VALUE
                 ? buildSide.openRows(partition.build)

@@ -1,10 +1,10 @@
 package io.nyala.execution.operator;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.Projection;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.PlanNode;

@@ -1,21 +1,21 @@
 package io.nyala.execution.operator;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.Projection;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.StructVector;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

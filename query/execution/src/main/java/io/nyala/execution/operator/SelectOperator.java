@@ -1,6 +1,6 @@
 package io.nyala.execution.operator;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.pipeline.MappingOperator;
 import io.nyala.vector.Batch;
 

@@ -1,21 +1,21 @@
 package io.nyala.execution.operator;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.ExpressionCompiler;
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.Projection;
 import io.nyala.function.SetFunction;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVectorBuilder;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

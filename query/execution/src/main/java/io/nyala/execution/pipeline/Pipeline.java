@@ -45,7 +45,7 @@ public final class Pipeline {
 
     record Stage(Supplier<Operator> factory, NodeStatistics statistics) {}
 
-    public Pipeline(SourceFactory source, NodeContext context, InstanceCounts instanceCounts) {
+    public Pipeline(SourceFactory source, PlanNodeContext context, InstanceCounts instanceCounts) {
         this.group = context.group();
         this.memory = context.memory();
         this.source = source;
@@ -84,7 +84,7 @@ public final class Pipeline {
 
     /** Connects pipelines to sink and schedules them. The future completes when the sink's result is usable. */
     public static CompletableFuture<Void> schedulePipelines(
-            List<Pipeline> pipelines, SinkFactory sink, NodeContext context) {
+            List<Pipeline> pipelines, SinkFactory sink, PlanNodeContext context) {
         context.group().registerResource(sink);
         CompletableFuture<?>[] completions = new CompletableFuture<?>[pipelines.size()];
         for (int index = 0; index < completions.length; index++) {

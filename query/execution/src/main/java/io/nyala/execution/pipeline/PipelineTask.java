@@ -1,7 +1,7 @@
 package io.nyala.execution.pipeline;
 
-import io.nyala.execution.buffer.BatchSplitter;
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.BatchSplitter;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.task.Task;
 import io.nyala.vector.Batch;
 import java.util.Objects;

@@ -9,17 +9,17 @@ final class SourceTask extends Task {
     private static final long INLINE_NANOS = 1_000_000;
 
     private final Source source;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
 
-    private SourceTask(Source source, NodeContext context) {
+    private SourceTask(Source source, PlanNodeContext context) {
         super(context.group());
         this.source = source;
         this.context = context;
     }
 
     /** @param startsInline whether the calling thread takes the first steps, which saves a small input the task */
-    static CompletableFuture<Void> startTask(Source source, boolean startsInline, NodeContext context) {
+    static CompletableFuture<Void> startTask(Source source, boolean startsInline, PlanNodeContext context) {
         SourceTask task = new SourceTask(source, context);
         if (startsInline && task.pollSource(System.nanoTime() + INLINE_NANOS) == null) {
             source.close();

@@ -1,6 +1,6 @@
 package io.nyala.execution.pipeline;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.vector.Batch;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -13,30 +13,30 @@ public final class WorkingSet implements AutoCloseable {
     private static final int MAX_SHARING_COUNT = 4;
 
     private final MemoryReservation reservation;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final long minBytes;
 
-    public WorkingSet(NodeContext owner) {
+    public WorkingSet(PlanNodeContext owner) {
         reservation = owner.memory().createReservation(owner.operatorName());
         context = owner.withParent(reservation);
         minBytes = Math.min(MIN_BYTES, owner.spillSpace().getThresholdBytes());
     }
 
     /** Returns the most that a step should request if it is the only one of its operator. */
-    public static long getMaxBytes(NodeContext context) {
+    public static long getMaxBytes(PlanNodeContext context) {
         return Math.min(
                 context.memory().getGrantLimitBytes(), context.spillSpace().getThresholdBytes());
     }
 
     /** Returns the most that a step should request if other instances of its operator run beside it. */
-    public static long getMaxSharedBytes(NodeContext context) {
+    public static long getMaxSharedBytes(PlanNodeContext context) {
         return Math.min(
                 getMaxBytes(context),
                 context.memory().getGrantLimitBytes() / 4 * 3 / Math.min(context.getThreadCount(), MAX_SHARING_COUNT));
     }
 
     /** Returns the context whose reservations are part of this working set. */
-    public NodeContext getContext() {
+    public PlanNodeContext getContext() {
         return context;
     }
 

@@ -1,6 +1,5 @@
 package io.nyala.execution.scan;
 
-import io.nyala.execution.TableAccess;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.SourceFactory;

@@ -74,7 +74,7 @@ final class RowGroupScanner {
 
     private final ScanProgram program;
     private final EvaluationContext context;
-    private final ColumnSource[] columns;
+    private final ScanColumnSource[] columns;
     private final ValueBounds[] columnBounds;
     private final List<Step> steps = new ArrayList<>();
     private final List<Step> activeSteps = new ArrayList<>();
@@ -100,7 +100,7 @@ final class RowGroupScanner {
 
     RowGroupScanner(ScanProgram program, EvaluationContext context) {
         this.program = program;
-        columns = program.scanColumns.stream().map(ColumnSource::new).toArray(ColumnSource[]::new);
+        columns = program.scanColumns.stream().map(ScanColumnSource::new).toArray(ScanColumnSource[]::new);
         this.context = context;
         columnBounds = new ValueBounds[columns.length];
         lastUses = new int[columns.length];
@@ -112,14 +112,14 @@ final class RowGroupScanner {
 
     void openFile(ScanSplit split, OpenFile file) {
         input = file.input();
-        for (ColumnSource column : columns) {
+        for (ScanColumnSource column : columns) {
             column.openFile(split, file.footer().schema());
         }
     }
 
     /** Starts rowCount rows of a scan whose columns are all in the partition key. */
     void openPartitionRows(ScanSplit split, int rowCount) {
-        for (ColumnSource column : columns) {
+        for (ScanColumnSource column : columns) {
             column.openFile(split, null);
         }
         activeSteps.clear();
@@ -164,7 +164,7 @@ final class RowGroupScanner {
         startRows(rowGroup.rowCount());
         skipPrunedRows();
         openRowGroup = rowGroup;
-        for (ColumnSource column : columns) {
+        for (ScanColumnSource column : columns) {
             column.openRowGroup(source, rowGroup);
             maxStepRowCount = Math.min(maxStepRowCount, column.getMaxBatchRowCount(rowGroup));
         }
@@ -172,7 +172,7 @@ final class RowGroupScanner {
 
     /** @param rowIndex the index in the file of the first row that is opened next */
     void setFirstRowIndex(long rowIndex) {
-        for (ColumnSource column : columns) {
+        for (ScanColumnSource column : columns) {
             column.setFirstRowIndex(rowIndex);
         }
     }
@@ -222,7 +222,7 @@ final class RowGroupScanner {
 
     long getRetainedBytes() {
         long byteCount = 8L * passedIndexes.length;
-        for (ColumnSource column : columns) {
+        for (ScanColumnSource column : columns) {
             byteCount += column.getRetainedBytes();
         }
         return byteCount;
@@ -232,7 +232,9 @@ final class RowGroupScanner {
         context.addToCounter("rows examined", examinedRowCount);
         context.addToCounter(
                 "bytes read",
-                Arrays.stream(columns).mapToLong(ColumnSource::getReadByteCount).sum());
+                Arrays.stream(columns)
+                        .mapToLong(ScanColumnSource::getReadByteCount)
+                        .sum());
         if (prunedRowCount > 0) {
             context.addToCounter("rows pruned by statistics", prunedRowCount);
         }
@@ -320,7 +322,7 @@ final class RowGroupScanner {
         CompletableFuture<?> fetches = CompletableFuture.allOf(Arrays.stream(columnIndexes)
                 .mapToObj(index -> columns[index].fetchNextPages())
                 .toArray(CompletableFuture<?>[]::new));
-        for (ColumnSource column : columns) {
+        for (ScanColumnSource column : columns) {
             column.openRowGroup(Objects.requireNonNull(input), Objects.requireNonNull(openRowGroup));
         }
         return new PendingReadException(CompletableFuture.allOf(fetches, missedRead));

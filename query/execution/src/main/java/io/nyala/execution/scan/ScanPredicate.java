@@ -2,8 +2,8 @@ package io.nyala.execution.scan;
 
 import io.nyala.execution.filter.RuntimeFilter;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.ExpressionCompiler;
 import io.nyala.function.RowFilter;
+import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.nyala.execution.scan;
 
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.vector.Batch;

@@ -1,7 +1,7 @@
 package io.nyala.execution.scan;
 
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DataFile;
 import java.util.List;
 
 /**

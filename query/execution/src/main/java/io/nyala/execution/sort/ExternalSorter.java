@@ -1,12 +1,12 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.buffer.BatchBuffer;
-import io.nyala.execution.buffer.BatchSplitter;
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.BatchBuffer;
+import io.nyala.execution.batch.BatchSplitter;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
@@ -14,8 +14,8 @@ import io.nyala.execution.pipeline.WorkingSet;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -34,11 +34,11 @@ public final class ExternalSorter implements AutoCloseable {
     private final List<DataType> types;
     private final List<SortKey> keys;
     private final long rowLimit;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final Queue<SpillableRows> runs = new ConcurrentLinkedQueue<>();
 
     /** @param rowLimit the number of leading rows that are needed; the merge may return more */
-    public ExternalSorter(List<Column> columns, List<SortKey> keys, long rowLimit, NodeContext context) {
+    public ExternalSorter(List<Column> columns, List<SortKey> keys, long rowLimit, PlanNodeContext context) {
         this.columns = columns;
         this.types = Columns.getTypes(columns);
         this.keys = keys;
@@ -47,7 +47,7 @@ public final class ExternalSorter implements AutoCloseable {
     }
 
     /** Returns the rows of input, which holds columns, in the order of keys. */
-    public static Source sortRows(Source input, List<Column> columns, List<SortKey> keys, NodeContext context) {
+    public static Source sortRows(Source input, List<Column> columns, List<SortKey> keys, PlanNodeContext context) {
         ExternalSorter sorter = new ExternalSorter(columns, keys, Long.MAX_VALUE, context);
         return Sources.runOnClose(Sources.continueWith(sorter.addRows(input), sorter::openMerge), sorter::close);
     }

@@ -1,6 +1,6 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.KeyEquality;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;

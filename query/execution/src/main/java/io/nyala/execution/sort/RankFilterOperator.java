@@ -1,7 +1,7 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.Operator;

@@ -1,6 +1,6 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;

@@ -1,8 +1,8 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.RowRanges;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -50,7 +50,7 @@ public final class RowSorter {
         return rows;
     }
 
-    public CompletableFuture<int[]> sortInParallel(NodeContext context) {
+    public CompletableFuture<int[]> sortInParallel(PlanNodeContext context) {
         return sortLevel(List.copyOf(getInitialRanges()), context).thenApply(_ -> rows);
     }
 
@@ -63,7 +63,7 @@ public final class RowSorter {
     }
 
     /** Sorts the short ranges, splits the long ones once, and continues with their parts. */
-    private CompletableFuture<Void> sortLevel(List<Range> ranges, NodeContext context) {
+    private CompletableFuture<Void> sortLevel(List<Range> ranges, PlanNodeContext context) {
         Queue<Range> parts = new ConcurrentLinkedQueue<>();
         CompletableFuture<Void> future = context.runInParallel(ranges.size(), index -> {
             Range range = ranges.get(index);

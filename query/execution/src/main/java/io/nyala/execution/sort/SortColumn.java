@@ -1,6 +1,6 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.KeyHasher;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.number.Floats;

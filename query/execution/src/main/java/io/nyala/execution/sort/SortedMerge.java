@@ -1,18 +1,18 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.buffer.BatchBuffer;
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.batch.BatchBuffer;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,14 +37,14 @@ public final class SortedMerge implements Source {
     private final List<Column> columns;
     private final List<SortKey> keys;
     private final int[] keyIndexes;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final Queue<CompletableFuture<List<Batch>>> steps = new ArrayDeque<>();
     private Iterator<Batch> output = Collections.emptyIterator();
     private CompletableFuture<?> inputFuture = Pipeline.READY;
     private boolean isInputFinished;
 
     /** @param sources batches of columns in the order of keys */
-    public SortedMerge(List<Source> sources, List<Column> columns, List<SortKey> keys, NodeContext context) {
+    public SortedMerge(List<Source> sources, List<Column> columns, List<SortKey> keys, PlanNodeContext context) {
         this.inputs = sources.stream().map(MergeInput::new).toList();
         this.columns = columns;
         this.keys = keys;
@@ -54,7 +54,7 @@ public final class SortedMerge implements Source {
     }
 
     /** Estimates the heap bytes that the merge holds for an input whose batches take batchBytes. */
-    public static long getInputBytes(long batchBytes, NodeContext context) {
+    public static long getInputBytes(long batchBytes, PlanNodeContext context) {
         return batchBytes * (2 + (long) COPIES_PER_STEP * getParallelStepCount(context));
     }
 
@@ -94,7 +94,7 @@ public final class SortedMerge implements Source {
         inputs.forEach(input -> input.source.close());
     }
 
-    private static int getParallelStepCount(NodeContext context) {
+    private static int getParallelStepCount(PlanNodeContext context) {
         return Math.min(context.getThreadCount(), MAX_PARALLEL_STEP_COUNT);
     }
 

@@ -1,11 +1,11 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
@@ -30,14 +30,14 @@ public final class SortedRows implements SinkFactory {
     private final List<Column> columns;
     private final List<SortKey> keys;
     private final long rowLimit;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final SpillableRows unsortedRows;
     private final ExternalSorter externalSorter;
     private final WorkingSet workingSet;
     private Batch batch = Batches.EMPTY;
     private int[] sortedRows = new int[0];
 
-    public SortedRows(List<Column> columns, List<SortKey> keys, long rowLimit, NodeContext context) {
+    public SortedRows(List<Column> columns, List<SortKey> keys, long rowLimit, PlanNodeContext context) {
         this.columns = columns;
         this.keys = keys;
         this.rowLimit = rowLimit;

@@ -1,9 +1,9 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Operator;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
@@ -26,7 +26,7 @@ public final class TopNOperator implements Operator {
     private final List<Column> columns;
     private final List<SortKey> keys;
     private final int rowLimit;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final RowStore candidates;
     private final TopNThreshold threshold;
     private final int leadingKeyIndex;
@@ -36,7 +36,7 @@ public final class TopNOperator implements Operator {
 
     /** @param rowLimit from 1 to MAX_ROW_LIMIT; keys is not empty */
     public TopNOperator(
-            List<Column> columns, List<SortKey> keys, int rowLimit, TopNThreshold threshold, NodeContext context) {
+            List<Column> columns, List<SortKey> keys, int rowLimit, TopNThreshold threshold, PlanNodeContext context) {
         this.threshold = threshold;
         leadingKeyIndex = Columns.getIndex(columns, keys.getFirst().column());
         this.columns = columns;

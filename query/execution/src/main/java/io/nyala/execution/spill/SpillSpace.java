@@ -4,9 +4,9 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.storage.StorageErrors;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.vector.Batch;
-import io.nyala.vector.BatchCodec;
+import io.nyala.vector.codec.BatchCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * blocks have been released. Thread-safe. writeBlock and readBlock wait for the disk: call them in a submitted job.
  */
 public final class SpillSpace implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SpillSpace.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SpillSpace.class);
     private static final long MIN_FILE_BYTES = 16 << 20;
 
     /** A new file takes this fraction of the query's files, which bounds both unreleased space and open files. */
@@ -222,7 +222,7 @@ public final class SpillSpace implements AutoCloseable {
             try {
                 file.channel.close();
             } catch (IOException e) {
-                LOGGER.warn("Cannot close a spill file in {}", manager.config.directory(), e);
+                LOG.warn("Cannot close a spill file in {}", manager.config.directory(), e);
             }
         });
     }

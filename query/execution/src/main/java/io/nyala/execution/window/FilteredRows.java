@@ -1,15 +1,15 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.IndexedRows;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record FilteredRows(
         IndexedRows rows, int[] columnIndexes, @Nullable IndexedRows positions) {
-    static FilteredRows create(WindowCall call, WindowInput input, NodeContext context) {
+    static FilteredRows create(WindowCall call, WindowInput input, PlanNodeContext context) {
         int[] argumentIndexes =
                 call.arguments().stream().mapToInt(input::getColumnIndex).toArray();
         Column filter = call.filter();
@@ -47,7 +47,7 @@ record FilteredRows(
         return positions == null ? inputRow : positions.getInt(0, inputRow);
     }
 
-    private static IndexedRows countPassingRows(Column filter, WindowInput input, NodeContext context) {
+    private static IndexedRows countPassingRows(Column filter, WindowInput input, PlanNodeContext context) {
         int inputRowCount = input.rows().getRowCount();
         AtomicLong passingCount = new AtomicLong();
         return input.storeRanges(List.of(DataType.INTEGER), inputRowCount + 1, context, (firstRow, rowCount) -> {

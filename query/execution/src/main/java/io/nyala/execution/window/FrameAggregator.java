@@ -1,21 +1,21 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.buffer.BatchSplitter;
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.BatchSplitter;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.function.Accumulator;
 import io.nyala.function.AggregateFunction;
-import io.nyala.function.FunctionRegistry;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +33,7 @@ final class FrameAggregator implements WindowEvaluator {
 
     private final WindowCall call;
     private final WindowInput input;
-    private final NodeContext context;
+    private final PlanNodeContext context;
 
     private final AggregateFunction function;
 
@@ -49,7 +49,7 @@ final class FrameAggregator implements WindowEvaluator {
 
     private record States(Accumulator accumulator, MemoryReservation reservation) {}
 
-    FrameAggregator(WindowCall call, WindowInput input, NodeContext context) {
+    FrameAggregator(WindowCall call, WindowInput input, PlanNodeContext context) {
         this.call = call;
         this.input = input;
         this.context = context;

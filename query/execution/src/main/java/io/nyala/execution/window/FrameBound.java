@@ -4,16 +4,16 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.FrameUnit;
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.plan.SortKey;
 import io.nyala.plan.WindowCall;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 

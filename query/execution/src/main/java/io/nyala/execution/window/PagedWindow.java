@@ -1,19 +1,19 @@
 package io.nyala.execution.window;
 
 import io.nyala.common.Futures;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.execution.buffer.PagedRows;
 import io.nyala.execution.buffer.ReadAheadSource;
 import io.nyala.execution.buffer.SpillableRows;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.pipeline.WorkingSet;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -32,7 +32,7 @@ final class PagedWindow {
     private static final long JOB_BYTES = 1 << 20;
 
     private final WindowLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final WorkingSet cache;
     private final SpillableRows sortedRows;
     private final SegmentWriter partitions;
@@ -43,7 +43,7 @@ final class PagedWindow {
     private int nextRow;
 
     /** @param sortedRows empty; receives the rows of addBatch */
-    PagedWindow(WindowLayout layout, SpillableRows sortedRows, NodeContext context) {
+    PagedWindow(WindowLayout layout, SpillableRows sortedRows, PlanNodeContext context) {
         this.layout = layout;
         this.context = context;
         cache = new WorkingSet(context);
@@ -53,7 +53,7 @@ final class PagedWindow {
     }
 
     /** Returns the output rows for sortedInput, which is in the order of layout.getSortKeys(). */
-    static Source evaluateRows(Source sortedInput, WindowLayout layout, NodeContext context) {
+    static Source evaluateRows(Source sortedInput, WindowLayout layout, PlanNodeContext context) {
         PagedWindow window =
                 new PagedWindow(layout, new SpillableRows(Columns.getTypes(layout.inputColumns()), context), context);
         return Sources.runOnClose(
@@ -104,7 +104,7 @@ final class PagedWindow {
 
     private RangeSourceFactory.RangeReader getOrCreateOutputReader() {
         if (outputReader == null) {
-            NodeContext cacheContext = cache.getContext();
+            PlanNodeContext cacheContext = cache.getContext();
             outputReader = new WindowInput(
                             layout,
                             new PagedRows(sortedRows, cacheContext),

@@ -3,16 +3,16 @@ package io.nyala.execution.window;
 import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.function.Accumulator;
 import io.nyala.function.FunctionKind;
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.Batch;
@@ -31,7 +31,7 @@ final class PartitionTotals implements SupplierSource.BatchSupplier {
     private int nextBatchIndex;
 
     /** Aggregates batches, which hold whole partitions, on the calling thread. */
-    PartitionTotals(WindowLayout layout, List<Batch> batches, NodeContext context, MemoryReservation reservation) {
+    PartitionTotals(WindowLayout layout, List<Batch> batches, PlanNodeContext context, MemoryReservation reservation) {
         this.layout = layout;
         this.batches = batches;
         List<Column> keys = layout.node().partitionBy();
@@ -77,7 +77,7 @@ final class PartitionTotals implements SupplierSource.BatchSupplier {
     }
 
     private Vector aggregateCall(
-            WindowCall call, int partitionCount, NodeContext context, MemoryReservation reservation) {
+            WindowCall call, int partitionCount, PlanNodeContext context, MemoryReservation reservation) {
         Accumulator accumulator = FunctionRegistry.getAggregate(call.name(), Columns.getTypes(call.arguments()))
                 .createAccumulator(context.evaluationContext());
         for (int index = 0; index < batches.size(); index++) {

@@ -4,12 +4,12 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.LongVectorBuilder;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,12 +2,12 @@ package io.nyala.execution.window;
 
 import io.nyala.execution.buffer.PagedRows;
 import io.nyala.execution.buffer.SpillableRows;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.sort.KeyChangeDetector;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** Builds Segments that can spill from the batches of a sorted input. Confined to one thread at a time. */
@@ -17,7 +17,7 @@ final class SegmentWriter implements AutoCloseable {
     private final SpillableRows starts;
 
     /** @param keyIndexes the columns whose change starts a run */
-    SegmentWriter(int[] keyIndexes, NodeContext context) {
+    SegmentWriter(int[] keyIndexes, PlanNodeContext context) {
         detector = new KeyChangeDetector(keyIndexes);
         ids = new SpillableRows(List.of(DataType.INTEGER), context);
         starts = new SpillableRows(List.of(DataType.INTEGER), context);
@@ -50,7 +50,7 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     /** Returns a reader with the restrictions of PagedRows, for use after finishInput. */
-    Segments openSegments(NodeContext cacheContext) {
+    Segments openSegments(PlanNodeContext cacheContext) {
         PagedRows pagedIds = new PagedRows(ids, cacheContext);
         PagedRows pagedStarts = new PagedRows(starts, cacheContext);
         return new Segments() {

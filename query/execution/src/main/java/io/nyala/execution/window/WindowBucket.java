@@ -1,11 +1,11 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SupplierSource;
@@ -28,10 +28,10 @@ final class WindowBucket {
 
     final RowStore store;
     private final WindowLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final MemoryReservation reservation;
 
-    WindowBucket(WindowLayout layout, NodeContext context) {
+    WindowBucket(WindowLayout layout, PlanNodeContext context) {
         this.layout = layout;
         this.context = context;
         store = new RowStore(Columns.getTypes(layout.inputColumns()), context);

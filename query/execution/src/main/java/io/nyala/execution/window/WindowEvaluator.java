@@ -1,6 +1,6 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.LongVector;
@@ -12,7 +12,7 @@ import java.util.function.IntUnaryOperator;
 interface WindowEvaluator {
     Vector evaluateRows(int firstRow, int rowCount);
 
-    static WindowEvaluator create(WindowCall call, WindowInput input, NodeContext context) {
+    static WindowEvaluator create(WindowCall call, WindowInput input, PlanNodeContext context) {
         Segments partitions = input.partitions();
         Segments peers = input.peers();
         return switch (call.name()) {

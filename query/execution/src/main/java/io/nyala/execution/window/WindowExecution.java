@@ -1,10 +1,10 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.SpillableRows;
-import io.nyala.execution.pipeline.NodeContext;
 import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WindowExecution implements SinkFactory {
     private final WindowLayout layout;
-    private final NodeContext context;
+    private final PlanNodeContext context;
     private final int bucketCount;
     private final SpillableRows firstRows;
     private final WorkingSet singleBucketMemory;
@@ -41,7 +41,7 @@ public final class WindowExecution implements SinkFactory {
     private @Nullable SourceFactory singleBucketOutput;
 
     /** @param estimatedInputBytes an upper estimate of the input, or 0 if there is none */
-    public WindowExecution(WindowLayout layout, long estimatedInputBytes, NodeContext context) {
+    public WindowExecution(WindowLayout layout, long estimatedInputBytes, PlanNodeContext context) {
         bucketCount = estimatedInputBytes > context.memory().getLimitBytes()
                 ? PartitionedRows.SPILLING_PARTITION_COUNT
                 : PartitionedRows.MAX_PARTITION_COUNT;

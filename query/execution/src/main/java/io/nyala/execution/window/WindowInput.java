@@ -1,20 +1,20 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.buffer.Batches;
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.execution.buffer.RowStore;
-import io.nyala.execution.pipeline.NodeContext;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.sort.KeyChangeDetector;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 
@@ -27,7 +27,7 @@ record WindowInput(WindowLayout layout, IndexedRows rows, Segments partitions, S
     }
 
     /** Returns an input in memory, which is thread-safe. Derived rows are charged to context. */
-    static WindowInput of(WindowLayout layout, Batch sortedBatch, NodeContext context) {
+    static WindowInput of(WindowLayout layout, Batch sortedBatch, PlanNodeContext context) {
         boolean[] differsFromPrevious = new boolean[sortedBatch.rowCount()];
         new KeyChangeDetector(layout.getPartitionIndexes()).markChanges(sortedBatch, differsFromPrevious);
         Segments partitions = Segments.of(differsFromPrevious);
@@ -56,7 +56,7 @@ record WindowInput(WindowLayout layout, IndexedRows rows, Segments partitions, S
 
     /** Stores the batches that reader returns for consecutive ranges of rowCount rows. */
     IndexedRows storeRanges(
-            List<DataType> types, int rowCount, NodeContext context, RangeSourceFactory.RangeReader reader) {
+            List<DataType> types, int rowCount, PlanNodeContext context, RangeSourceFactory.RangeReader reader) {
         Source batches = new RangeSourceFactory(rowCount, true, reader).createSource();
         return storage.storeRows(types, () -> {
             context.checkCancellation();
@@ -65,7 +65,7 @@ record WindowInput(WindowLayout layout, IndexedRows rows, Segments partitions, S
     }
 
     /** Returns a reader of the node's output rows, which is thread-safe if this input is. */
-    RangeSourceFactory.RangeReader createOutputReader(NodeContext context) {
+    RangeSourceFactory.RangeReader createOutputReader(PlanNodeContext context) {
         List<WindowEvaluator> evaluators = layout.node().calls().stream()
                 .map(call -> WindowEvaluator.create(call, this, context))
                 .toList();

@@ -1,6 +1,6 @@
 package io.nyala.execution.window;
 
-import io.nyala.execution.buffer.Columns;
+import io.nyala.execution.batch.Columns;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.SortKey;

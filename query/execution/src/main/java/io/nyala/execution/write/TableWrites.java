@@ -1,19 +1,19 @@
 package io.nyala.execution.write;
 
 import io.nyala.function.expression.Expression;
-import io.nyala.metadata.Column;
-import io.nyala.metadata.NewFile;
-import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.BoundColumns;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.SortKey;
 import io.nyala.plan.SystemColumns;
 import io.nyala.plan.VirtualTable;
-import io.nyala.storage.write.SortOrder;
+import io.nyala.storage.layout.SortOrder;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.nyala.execution.write;
 
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.FileCodec;
-import io.nyala.metadata.NewFile;
-import io.nyala.metadata.WriteStatistics;
+import io.nyala.metadata.codec.FileCodec;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
-import io.nyala.vector.ValueCodec;
+import io.nyala.vector.codec.ValueCodec;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nyala.function.expression.Expression;
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -3,13 +3,13 @@ package io.nyala.execution.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.execution.CollectingSink;
-import io.nyala.execution.FragmentAssignment;
 import io.nyala.execution.TestEngine;
 import io.nyala.execution.TestRows;
+import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
-import io.nyala.vector.DataType;
 import io.nyala.vector.Values;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.vector.DataType;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

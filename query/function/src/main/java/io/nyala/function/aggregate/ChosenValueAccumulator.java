@@ -1,16 +1,16 @@
 package io.nyala.function.aggregate;
 
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.cast.Padding;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.kernel.ComparisonKernels;
-import io.nyala.function.kernel.EvaluationBudget;
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.type.Padding;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,16 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.EvaluationMonitor;
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.number.DecimalDivision;
 import io.nyala.function.number.DecimalMath;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.nyala.function.aggregate;
 
 import io.nyala.function.AggregateFunction;
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -1,13 +1,13 @@
 package io.nyala.function.aggregate;
 
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.PhysicalType;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

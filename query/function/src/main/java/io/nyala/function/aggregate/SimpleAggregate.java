@@ -3,7 +3,7 @@ package io.nyala.function.aggregate;
 import io.nyala.function.Accumulator;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.EvaluationContext;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.function.Function;
 

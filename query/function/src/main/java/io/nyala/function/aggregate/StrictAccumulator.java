@@ -1,7 +1,7 @@
 package io.nyala.function.aggregate;
 
 import io.nyala.function.Accumulator;
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;

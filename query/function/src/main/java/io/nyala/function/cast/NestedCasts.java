@@ -1,14 +1,15 @@
 package io.nyala.function.cast;
 
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.type.CastRules;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.ListVector;
-import io.nyala.vector.PhysicalType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;

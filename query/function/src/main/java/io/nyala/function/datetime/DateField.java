@@ -7,7 +7,7 @@ import static io.nyala.function.datetime.Timestamps.MICROS_PER_MINUTE;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 
 import io.nyala.common.NyalaException;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

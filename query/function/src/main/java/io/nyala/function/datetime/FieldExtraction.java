@@ -4,8 +4,8 @@ import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_HOUR;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_MINUTE;
 
-import io.nyala.vector.Interval;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.function.LongUnaryOperator;
 

@@ -7,8 +7,8 @@ import static io.nyala.function.datetime.Timestamps.MICROS_PER_MINUTE;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 
 import io.nyala.common.NyalaException;
-import io.nyala.vector.Interval;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.TypeKind;
 import java.util.function.LongUnaryOperator;
 
 /** Computes date_trunc. */

@@ -7,7 +7,7 @@ import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 import io.nyala.common.NyalaException;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
-import io.nyala.vector.Interval;
+import io.nyala.vector.type.Interval;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongSupplier;
 

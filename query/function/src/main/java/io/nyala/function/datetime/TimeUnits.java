@@ -2,8 +2,8 @@ package io.nyala.function.datetime;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.vector.Interval;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.TypeKind;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 

@@ -4,7 +4,7 @@ import static io.nyala.common.SqlState.DATETIME_FIELD_OVERFLOW;
 import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
 
 import io.nyala.common.NyalaException;
-import io.nyala.vector.Interval;
+import io.nyala.vector.type.Interval;
 
 /** The ranges and arithmetic of dates (days since 1970) and timestamps (microseconds since 1970). */
 public final class Timestamps {

@@ -1,14 +1,14 @@
 package io.nyala.function.evaluator;
 
-import io.nyala.function.kernel.EvaluationBudget;
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.ConstantVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.PhysicalType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,8 @@ import io.nyala.function.datetime.DateField;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 

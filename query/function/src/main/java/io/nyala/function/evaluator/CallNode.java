@@ -1,7 +1,7 @@
 package io.nyala.function.evaluator;
 
+import io.nyala.function.column.Vectors;
 import io.nyala.function.kernel.ScalarKernel;
-import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;

@@ -1,8 +1,8 @@
 package io.nyala.function.evaluator;
 
-import io.nyala.function.kernel.Vectors;
-import io.nyala.vector.DataType;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** Evaluates each condition for the rows that no earlier one has matched, and each result for its matching rows. */
@@ -12,8 +12,8 @@ final class CaseNode implements ValueNode {
     private final ValueNode defaultResult;
     private final boolean hasConstantDefault;
     private final DataType type;
-    private final RowBuffer matchedBuffer = new RowBuffer();
-    private final RowBuffer remainingBuffer = new RowBuffer();
+    private final RowIndexBuffer matchedBuffer = new RowIndexBuffer();
+    private final RowIndexBuffer remainingBuffer = new RowIndexBuffer();
 
     CaseNode(
             List<FilterNode> conditions,

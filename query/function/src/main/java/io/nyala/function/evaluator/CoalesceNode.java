@@ -1,9 +1,9 @@
 package io.nyala.function.evaluator;
 
-import io.nyala.function.kernel.Vectors;
-import io.nyala.vector.DataType;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 
 /** Evaluates each operand for the rows that all earlier operands leave NULL. */

@@ -1,8 +1,8 @@
 package io.nyala.function.evaluator;
 
+import io.nyala.function.column.Vectors;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.kernel.ComparisonKernels;
-import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
@@ -12,7 +12,7 @@ final class ComparisonNode implements ValueNode, FilterNode {
     private final ComparisonOperator operator;
     private final Operand left;
     private final Operand right;
-    private final RowBuffer buffer = new RowBuffer();
+    private final RowIndexBuffer buffer = new RowIndexBuffer();
 
     ComparisonNode(ComparisonOperator operator, Operand left, Operand right) {
         this.operator = operator;

@@ -1,10 +1,10 @@
 package io.nyala.function.evaluator;
 
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.RowFilter;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.function.kernel.EvaluationBudget;
 import io.nyala.vector.Batch;
 import java.util.List;
 

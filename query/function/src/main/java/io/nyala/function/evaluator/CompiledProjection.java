@@ -1,17 +1,17 @@
 package io.nyala.function.evaluator;
 
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.Evaluator;
 import io.nyala.function.Projection;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.kernel.CallSite;
-import io.nyala.function.kernel.EvaluationBudget;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.nyala.function.evaluator;
 
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
 import io.nyala.vector.FlatVector;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

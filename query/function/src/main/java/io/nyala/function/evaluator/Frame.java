@@ -1,6 +1,6 @@
 package io.nyala.function.evaluator;
 
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;

@@ -1,6 +1,6 @@
 package io.nyala.function.evaluator;
 
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;

@@ -1,13 +1,13 @@
 package io.nyala.function.evaluator;
 
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.column.Vectors;
 import java.util.List;
 
 /** Applies each operand to the rows that no earlier operand has passed. */
 final class OrFilter implements FilterNode {
     private final List<FilterNode> operands;
-    private final RowBuffer passedBuffer = new RowBuffer();
-    private final RowBuffer remainingBuffer = new RowBuffer();
+    private final RowIndexBuffer passedBuffer = new RowIndexBuffer();
+    private final RowIndexBuffer remainingBuffer = new RowIndexBuffer();
 
     OrFilter(List<FilterNode> operands) {
         this.operands = operands;

@@ -1,8 +1,8 @@
 package io.nyala.function.evaluator;
 
+import io.nyala.function.column.Vectors;
 import io.nyala.function.kernel.NullTest;
 import io.nyala.function.kernel.ValueTest;
-import io.nyala.function.kernel.Vectors;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TestNode implements ValueNode, FilterNode {
     private final Operand operand;
     private final ValueTest test;
-    private final RowBuffer buffer = new RowBuffer();
+    private final RowIndexBuffer buffer = new RowIndexBuffer();
 
     TestNode(Operand operand, ValueTest test) {
         this.operand = operand;

@@ -1,5 +1,7 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.number.Floats;
 import io.nyala.vector.BytesVector;

@@ -1,16 +1,18 @@
 package io.nyala.function.kernel;
 
-import io.nyala.function.cast.CastRules;
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.number.DecimalDivision;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
-import io.nyala.vector.DataType;
+import io.nyala.function.type.CastRules;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.ObjectVector;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,10 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
 import io.nyala.function.number.Integers;
 import io.nyala.vector.DoubleVector;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 
 /**
  * Arithmetic on real and double precision. An unchecked SIMD loop runs first; the batch is repeated with PostgreSQL's

@@ -1,9 +1,10 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Integers;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 
 /** Arithmetic on smallint, integer and bigint, with overflow errors. */
 public final class IntegerKernels {

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.text.Utf8;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Values;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;

@@ -1,15 +1,17 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.StructVector;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.Values;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.Arrays;
 
 /** Builds and takes apart arrays, structs and maps without boxing. */

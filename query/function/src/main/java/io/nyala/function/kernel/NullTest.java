@@ -1,5 +1,6 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.FlatVector;
 
 /** IS NULL, or IS NOT NULL if expectsNull is false. */

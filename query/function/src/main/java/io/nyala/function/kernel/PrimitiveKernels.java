@@ -1,5 +1,6 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;

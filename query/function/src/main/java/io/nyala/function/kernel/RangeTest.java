@@ -2,14 +2,15 @@ package io.nyala.function.kernel;
 
 import static java.util.Objects.requireNonNull;
 
+import io.nyala.function.column.Vectors;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.number.Floats;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.PhysicalType;
 import io.nyala.vector.RowRanges;
+import io.nyala.vector.type.PhysicalType;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,17 +2,18 @@ package io.nyala.function.kernel;
 
 import static java.util.Objects.requireNonNull;
 
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.text.ValueText;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.Interval;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.NestedVector;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,11 +2,14 @@ package io.nyala.function.kernel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationMonitor;
+import io.nyala.function.ValueLimits;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.BytesVectorBuilder;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
 
 /** Calls a RowFunction once per row. If isStrict, a row with a NULL argument is NULL without a call. */
 public final class RowKernel implements ScalarKernel {

@@ -4,6 +4,8 @@ import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 import static io.nyala.common.SqlState.SUBSTRING_ERROR;
 
 import io.nyala.common.NyalaException;
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.text.Utf8;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;

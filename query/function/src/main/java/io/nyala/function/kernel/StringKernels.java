@@ -2,6 +2,10 @@ package io.nyala.function.kernel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.ValueLimits;
+import io.nyala.function.column.TextColumnWriter;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.text.Utf8;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;

@@ -1,6 +1,8 @@
 package io.nyala.function.kernel;
 
 import io.nyala.function.EvaluationMonitor;
+import io.nyala.function.column.TextColumnWriter;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.FlatVector;
 
 /** Calls a strict function once per row that has no NULL argument. The function writes bytes, not a boxed value. */

@@ -1,5 +1,29 @@
 package io.nyala.function.library;
 
+import io.nyala.function.library.aggregate.ApproximateAggregates;
+import io.nyala.function.library.aggregate.BasicAggregates;
+import io.nyala.function.library.aggregate.CollectingAggregates;
+import io.nyala.function.library.aggregate.ExtensionAggregates;
+import io.nyala.function.library.aggregate.OrderedSetAggregates;
+import io.nyala.function.library.aggregate.StatisticalAggregates;
+import io.nyala.function.library.datetime.DateTimeArithmeticFunctions;
+import io.nyala.function.library.datetime.DateTimeFieldFunctions;
+import io.nyala.function.library.datetime.DateTimeFunctions;
+import io.nyala.function.library.nested.ArrayFunctions;
+import io.nyala.function.library.nested.JsonFunctions;
+import io.nyala.function.library.nested.JsonbOperators;
+import io.nyala.function.library.nested.NestedFunctions;
+import io.nyala.function.library.number.ArithmeticFunctions;
+import io.nyala.function.library.number.MathFunctions;
+import io.nyala.function.library.number.RoundingFunctions;
+import io.nyala.function.library.number.TrigonometricFunctions;
+import io.nyala.function.library.text.BinaryFunctions;
+import io.nyala.function.library.text.ByteFunctions;
+import io.nyala.function.library.text.FormattingFunctions;
+import io.nyala.function.library.text.LikeFunctions;
+import io.nyala.function.library.text.RegexFunctions;
+import io.nyala.function.library.text.StringFunctions;
+import io.nyala.function.library.text.TextFunctions;
 import io.nyala.function.registry.Declarations;
 import java.util.List;
 

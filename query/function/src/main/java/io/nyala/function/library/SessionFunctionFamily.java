@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.BoxedSetFunction;
 import io.nyala.function.kernel.Row;
 import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.registry.Declaration;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.InternalChars;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.nyala.function.number;
 
-import io.nyala.vector.DataType;
 import io.nyala.vector.Int128Vector;
+import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 

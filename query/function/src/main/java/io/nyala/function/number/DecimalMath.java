@@ -5,7 +5,7 @@ import static io.nyala.common.SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION;
 import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
 import io.nyala.common.NyalaException;
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;

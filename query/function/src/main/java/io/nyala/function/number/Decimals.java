@@ -4,7 +4,7 @@ import static io.nyala.common.SqlState.FEATURE_NOT_SUPPORTED;
 import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
 import io.nyala.common.NyalaException;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

@@ -4,7 +4,7 @@ import static io.nyala.common.SqlState.DIVISION_BY_ZERO;
 import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
 import io.nyala.common.NyalaException;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;

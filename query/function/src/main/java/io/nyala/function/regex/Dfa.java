@@ -6,7 +6,7 @@ import static io.nyala.function.regex.TransitionTable.MATCH;
 import static io.nyala.function.regex.TransitionTable.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.nyala.function.regex;
 
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.regex.RegexNode.Boundary;
 import io.nyala.function.regex.RegexNode.Characters;
 import io.nyala.function.regex.RegexNode.Lookaround;

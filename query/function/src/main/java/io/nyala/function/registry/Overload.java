@@ -1,7 +1,7 @@
 package io.nyala.function.registry;
 
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.List;
 
 /** One name and parameter list of a Declaration. If isVariadic, the last parameter occurs once or more. */

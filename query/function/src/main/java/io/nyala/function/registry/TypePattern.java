@@ -1,9 +1,9 @@
 package io.nyala.function.registry;
 
 import io.nyala.function.CoercionContext;
-import io.nyala.function.cast.CastRules;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.function.type.CastRules;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 
 /**
  * The types that a parameter accepts, or the type of a result.

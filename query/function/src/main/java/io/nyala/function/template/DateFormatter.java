@@ -14,7 +14,7 @@ import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.datetime.Timestamps;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.template.DateTemplate.Element;
-import io.nyala.vector.Interval;
+import io.nyala.vector.type.Interval;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

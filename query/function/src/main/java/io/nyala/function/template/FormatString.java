@@ -5,12 +5,12 @@ import static io.nyala.common.SqlState.NULL_VALUE_NOT_ALLOWED;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.ValueLimits;
 import io.nyala.function.kernel.Row;
-import io.nyala.function.kernel.ValueLimits;
 import io.nyala.function.text.NumberText;
 import io.nyala.function.text.SqlQuoting;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

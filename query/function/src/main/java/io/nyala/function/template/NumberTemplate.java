@@ -7,7 +7,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
 import io.nyala.function.text.NumberText;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

@@ -1,16 +1,17 @@
 package io.nyala.function.text;
 
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.kernel.EvaluationBudget;
-import io.nyala.function.kernel.TextColumnWriter;
-import io.nyala.function.kernel.Vectors;
+import io.nyala.function.column.LongWriter;
+import io.nyala.function.column.TextColumnWriter;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.BytesVectorBuilder;
-import io.nyala.vector.DataType;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 import java.time.ZoneOffset;
 
 /** The text output of whole vectors. */

@@ -5,9 +5,9 @@ import static io.nyala.common.SqlState.INVALID_TEXT_REPRESENTATION;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.kernel.ValueLimits;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.function.ValueLimits;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -14,7 +14,7 @@ import io.nyala.function.datetime.CivilDate;
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.datetime.Timestamps;
 import io.nyala.function.datetime.ZoneNames;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;

@@ -8,7 +8,7 @@ import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 import io.nyala.common.NyalaException;
 import io.nyala.function.datetime.DateField;
 import io.nyala.function.datetime.Intervals;
-import io.nyala.vector.Interval;
+import io.nyala.vector.type.Interval;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;

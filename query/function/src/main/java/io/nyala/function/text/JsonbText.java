@@ -2,8 +2,8 @@ package io.nyala.function.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.nyala.function.kernel.EvaluationBudget;
-import io.nyala.function.kernel.ValueLimits;
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.ValueLimits;
 import io.nyala.function.text.JsonText.Member;
 import io.nyala.vector.Values;
 import java.util.Comparator;

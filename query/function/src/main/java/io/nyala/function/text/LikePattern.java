@@ -4,7 +4,7 @@ import static io.nyala.common.SqlState.INVALID_ESCAPE_SEQUENCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.common.NyalaException;
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

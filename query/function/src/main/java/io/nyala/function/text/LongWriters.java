@@ -3,10 +3,11 @@ package io.nyala.function.text;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 
+import io.nyala.function.column.LongWriter;
 import io.nyala.function.datetime.CivilDate;
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.number.Decimals;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 

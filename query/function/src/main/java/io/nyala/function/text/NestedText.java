@@ -2,11 +2,11 @@ package io.nyala.function.text;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.function.kernel.ValueLimits;
-import io.nyala.vector.DataType;
-import io.nyala.vector.Names;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
+import io.nyala.function.ValueLimits;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Names;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -4,7 +4,7 @@ import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 import static io.nyala.common.SqlState.PROGRAM_LIMIT_EXCEEDED;
 
 import io.nyala.common.NyalaException;
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
 import java.text.Normalizer;
 import java.util.Locale;
 

@@ -5,7 +5,7 @@ import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 import io.nyala.common.NyalaException;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

@@ -3,20 +3,20 @@ package io.nyala.function.text;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.cast.TypeCategory;
 import io.nyala.function.datetime.CivilDate;
 import io.nyala.function.datetime.TimeZone;
-import io.nyala.function.kernel.EvaluationBudget;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
+import io.nyala.function.type.TypeCategory;
 import io.nyala.vector.BytesVector;
-import io.nyala.vector.DataType;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVectorBuilder;
-import io.nyala.vector.PhysicalType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 
 /**
  * Casts text columns to numbers, dates and timestamps. The plain forms, -123.45 and 2024-01-31 12:00:00.5, are

@@ -3,9 +3,9 @@ package io.nyala.function.text;
 import static io.nyala.common.SqlState.STRING_DATA_RIGHT_TRUNCATION;
 
 import io.nyala.common.NyalaException;
-import io.nyala.function.cast.Padding;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.function.type.Padding;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 
 /** The length limits of the character types, for input functions and casts. */
 public final class TextLengths {

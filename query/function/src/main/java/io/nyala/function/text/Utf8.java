@@ -2,7 +2,7 @@ package io.nyala.function.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.nyala.function.kernel.EvaluationBudget;
+import io.nyala.function.EvaluationBudget;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

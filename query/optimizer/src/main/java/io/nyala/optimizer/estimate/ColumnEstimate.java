@@ -1,8 +1,8 @@
 package io.nyala.optimizer.estimate;
 
-import io.nyala.metadata.ColumnStatistics;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.metadata.statistics.ColumnStatistics;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,10 +2,10 @@ package io.nyala.optimizer.join;
 
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKind;

@@ -3,21 +3,21 @@ package io.nyala.optimizer.keyquery;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
-import io.nyala.function.FunctionRegistry;
-import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.metadata.ColumnStatistics;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.fragment.Fragmenter;
-import io.nyala.optimizer.keyquery.KeyCondition.Membership;
+import io.nyala.optimizer.keyquery.KeyQueryCondition.Membership;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.PruneColumns;
 import io.nyala.optimizer.state.PlanningState;
@@ -41,8 +41,8 @@ import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanNode.VirtualScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
-import io.nyala.vector.DataType;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -84,7 +84,11 @@ public final class KeyQueryPlanner {
     private final Set<Column> filteredColumns = new HashSet<>();
 
     private record Candidate(
-            PlanNode source, Expression value, KeyCondition condition, List<FilterTarget> targets, double scanNanos) {}
+            PlanNode source,
+            Expression value,
+            KeyQueryCondition condition,
+            List<FilterTarget> targets,
+            double scanNanos) {}
 
     private KeyQueryPlanner(PlanningState state) {
         this.state = state;
@@ -167,7 +171,7 @@ public final class KeyQueryPlanner {
                     value.type().kind() == TypeKind.VARCHAR
                             ? TypeCoercion.buildExplicitCast(value, DataType.TEXT)
                             : value,
-                    isList ? new Membership() : new KeyCondition.Range(operator),
+                    isList ? new Membership() : new KeyQueryCondition.Range(operator),
                     targets,
                     scanNanos));
         }
@@ -220,7 +224,7 @@ public final class KeyQueryPlanner {
             candidates.add(new Candidate(
                     narrowScan,
                     key.column(),
-                    new KeyCondition.Threshold(keys, topN.rowCount()),
+                    new KeyQueryCondition.Threshold(keys, topN.rowCount()),
                     List.of(new FilterTarget(scan, key.column(), false)),
                     scanNanos));
         }
@@ -246,7 +250,7 @@ public final class KeyQueryPlanner {
                 .ifPresent(key -> candidates.add(new Candidate(
                         PruneColumns.pruneTree(Plans.selectColumns(scan, List.of(key))),
                         key,
-                        new KeyCondition.AnyValues(limit.rowCount(), sampleRowCount),
+                        new KeyQueryCondition.AnyValues(limit.rowCount(), sampleRowCount),
                         List.of(new FilterTarget(scan, key, false)),
                         state.planCost().estimatePlan(scan))));
     }
@@ -260,8 +264,8 @@ public final class KeyQueryPlanner {
         candidates.sort(Comparator.comparingDouble(Candidate::scanNanos).reversed());
         for (int index = 0; index < candidates.size() && queries.size() < MAX_QUERY_COUNT; index++) {
             Candidate candidate = candidates.get(index);
-            List<FilterTarget> targets = candidate.condition instanceof KeyCondition.Threshold
-                            || candidate.condition instanceof KeyCondition.AnyValues
+            List<FilterTarget> targets = candidate.condition instanceof KeyQueryCondition.Threshold
+                            || candidate.condition instanceof KeyQueryCondition.AnyValues
                     ? candidate.targets
                     : Plans.filterList(candidate.targets, target -> context.acceptsRewrite(gainsFromPruning(target)));
             if (!targets.isEmpty()) {
@@ -275,7 +279,7 @@ public final class KeyQueryPlanner {
     private PlannedQuery createQuery(Candidate candidate) {
         Map<Column, Expression> assignments = new LinkedHashMap<>();
         Column value = Plans.assignColumn(candidate.value, assignments, state.getAllocator());
-        PlanNode values = candidate.condition instanceof KeyCondition.Threshold
+        PlanNode values = candidate.condition instanceof KeyQueryCondition.Threshold
                 ? candidate.source
                 : PruneColumns.pruneTree(new Project(candidate.source, List.of(value), List.of(candidate.value)));
         return new Fragmenter(state).createFragments(candidate.condition.createQuery(values, state.getAllocator()));

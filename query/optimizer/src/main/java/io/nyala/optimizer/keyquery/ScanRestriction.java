@@ -5,7 +5,7 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.ScanFiles;
@@ -17,7 +17,7 @@ import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +25,7 @@ import java.util.Set;
 
 /** @param type the type of the column that query summarizes */
 record ScanRestriction(
-        PlannedQuery query, KeyCondition condition, DataType type, List<FilterTarget> targets, PlanningState state)
+        PlannedQuery query, KeyQueryCondition condition, DataType type, List<FilterTarget> targets, PlanningState state)
         implements KeyQuery {
     @Override
     public PlannedQuery getQuery() {

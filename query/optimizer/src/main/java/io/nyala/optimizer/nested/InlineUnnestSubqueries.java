@@ -2,7 +2,6 @@ package io.nyala.optimizer.nested;
 
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Case;
@@ -12,6 +11,7 @@ import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.function.kernel.ComparisonKernels;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
@@ -29,7 +29,7 @@ import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -28,7 +28,7 @@ import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

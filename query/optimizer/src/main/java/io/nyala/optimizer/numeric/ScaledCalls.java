@@ -3,14 +3,14 @@ package io.nyala.optimizer.numeric;
 import static io.nyala.optimizer.numeric.ScaledExpressions.applyOperator;
 import static io.nyala.optimizer.numeric.ScaledExpressions.convertNumber;
 
-import io.nyala.function.FunctionRegistry;
-import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.ColumnAllocator;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

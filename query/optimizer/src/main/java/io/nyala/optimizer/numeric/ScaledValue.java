@@ -1,14 +1,14 @@
 package io.nyala.optimizer.numeric;
 
 import io.nyala.function.CoercionContext;
-import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.number.Decimals;
 import io.nyala.optimizer.tree.Plans;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

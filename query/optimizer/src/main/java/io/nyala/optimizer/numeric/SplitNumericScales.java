@@ -29,7 +29,7 @@ import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
 import io.nyala.plan.WindowCall;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;

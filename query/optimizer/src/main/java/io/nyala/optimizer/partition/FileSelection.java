@@ -1,6 +1,6 @@
 package io.nyala.optimizer.partition;
 
-import io.nyala.metadata.Manifest;
+import io.nyala.metadata.file.Manifest;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 

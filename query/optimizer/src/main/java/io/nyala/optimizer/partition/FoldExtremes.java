@@ -10,7 +10,7 @@ import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,9 +3,9 @@ package io.nyala.optimizer.partition;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
-import io.nyala.metadata.DataFile;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode.TableScan;
 import java.util.ArrayList;

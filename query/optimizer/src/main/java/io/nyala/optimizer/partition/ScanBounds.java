@@ -1,9 +1,9 @@
 package io.nyala.optimizer.partition;
 
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.metadata.Manifest;
-import io.nyala.metadata.TableMetadata;
 import io.nyala.metadata.bounds.ColumnBounds;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;

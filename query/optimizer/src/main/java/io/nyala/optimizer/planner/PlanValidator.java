@@ -1,8 +1,8 @@
 package io.nyala.optimizer.planner;
 
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
@@ -26,7 +26,7 @@ import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.routing.BoundsRouting;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -2,10 +2,10 @@ package io.nyala.optimizer.rule;
 
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.Estimate;
@@ -80,7 +80,7 @@ public final class AggregateEagerly implements OptimizerRule {
      * @param arguments the value of each argument of the aggregate, in terms of those outputs
      */
     private record Position(List<PlanNode> path, Set<Column> keys, Map<Column, Expression> arguments) {
-        Position descend(PlanNode input, Set<Column> usedColumns, Map<Column, Expression> newArguments) {
+        Position moveToInput(PlanNode input, Set<Column> usedColumns, Map<Column, Expression> newArguments) {
             Set<Column> inputKeys =
                     new LinkedHashSet<>(Plans.filterList(input.getOutputColumns(), usedColumns::contains));
             return new Position(Plans.concatenate(path, List.of(input)), inputKeys, newArguments);
@@ -122,13 +122,13 @@ public final class AggregateEagerly implements OptimizerRule {
                 Set<Column> usedColumns = new HashSet<>();
                 position.keys.forEach(
                         key -> Expressions.collectColumns(requireNonNull(assignments.get(key)), usedColumns));
-                visitPosition(position.descend(project.input(), usedColumns, arguments));
+                visitPosition(position.moveToInput(project.input(), usedColumns, arguments));
             } else if (node instanceof Join join) {
                 Set<Column> usedColumns = new HashSet<>(position.keys);
                 NodeExpressions.collectUsedColumns(join, usedColumns);
                 for (PlanNode input : join.getInputs()) {
                     if (canAggregateInput(join, input, position.arguments.values())) {
-                        Position inputPosition = position.descend(input, usedColumns, position.arguments);
+                        Position inputPosition = position.moveToInput(input, usedColumns, position.arguments);
                         considerPosition(inputPosition);
                         visitPosition(inputPosition);
                     }

@@ -2,11 +2,11 @@ package io.nyala.optimizer.rule;
 
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.function.FunctionRegistry;
-import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.AggregateCalls;
 import io.nyala.optimizer.tree.ColumnRenamer;
@@ -16,7 +16,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.AggregateStep;
 import io.nyala.plan.PlanNode.Project;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Project;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

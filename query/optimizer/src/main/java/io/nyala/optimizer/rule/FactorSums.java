@@ -1,13 +1,13 @@
 package io.nyala.optimizer.rule;
 
 import io.nyala.function.CoercionContext;
-import io.nyala.function.FunctionRegistry;
-import io.nyala.function.TypeCoercion;
+import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Case;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
@@ -17,7 +17,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -21,7 +21,7 @@ import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;

@@ -5,12 +5,12 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 import static io.nyala.optimizer.tree.Plans.concatenate;
 
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;

@@ -2,8 +2,8 @@ package io.nyala.optimizer.rule;
 
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
-import io.nyala.function.ConstantFolder;
 import io.nyala.function.EvaluationContext;
+import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;

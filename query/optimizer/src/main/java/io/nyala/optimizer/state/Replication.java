@@ -1,7 +1,7 @@
 package io.nyala.optimizer.state;
 
-import io.nyala.function.FunctionRegistry;
-import io.nyala.metadata.TableStatistics;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.NodeExpressions;

@@ -2,11 +2,11 @@ package io.nyala.optimizer.subquery;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;

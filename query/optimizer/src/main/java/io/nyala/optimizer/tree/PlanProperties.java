@@ -4,10 +4,10 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.function.FunctionKind;
-import io.nyala.function.FunctionRegistry;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKind;

@@ -8,13 +8,13 @@ import io.nyala.common.SqlState;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.plan.routing.KeyRoutes;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
-import io.nyala.vector.BatchCodec;
+import io.nyala.vector.codec.BatchCodec;
 import io.nyala.worker.proto.Credit;
 import io.nyala.worker.proto.Frame;
 import java.io.IOException;
@@ -63,7 +63,7 @@ public final class ExchangeService {
         transport.registerHandler(
                 MessageTypes.FRAME, message -> receiveFrame(parseFrame(message), message.getConnection()));
         transport.registerHandler(MessageTypes.CREDIT, message -> receiveCredit(message.parsePayload(Credit.parser())));
-        transport.getScheduler().scheduleRepeating(SWEEP_INTERVAL, this::expireAttempts);
+        transport.getControlLoop().scheduleRepeating(SWEEP_INTERVAL, this::expireAttempts);
     }
 
     /** Keeps the attempt's inboxes until endAttempt. Returns false if it has already ended on this node. */
@@ -163,8 +163,8 @@ public final class ExchangeService {
                         .sum();
     }
 
-    Scheduler getScheduler() {
-        return transport.getScheduler();
+    ControlLoop getControlLoop() {
+        return transport.getControlLoop();
     }
 
     Connection getDataConnection(Endpoint receiver) {

@@ -7,7 +7,7 @@ import io.nyala.common.SqlState;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.vector.Batch;
-import io.nyala.vector.BatchCodec;
+import io.nyala.vector.codec.BatchCodec;
 import io.nyala.worker.proto.Frame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.nyala.worker.exchange;
 
 import com.google.protobuf.ByteString;
-import io.nyala.execution.buffer.Batches;
+import io.nyala.execution.batch.Batches;
 import io.nyala.vector.Batch;
 import java.util.function.Supplier;
 

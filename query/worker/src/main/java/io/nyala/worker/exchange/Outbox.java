@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.execution.exchange.RoutedSink;
 import io.nyala.plan.routing.KeyRoutes;
 import io.nyala.vector.Batch;
-import io.nyala.vector.BatchCodec;
+import io.nyala.vector.codec.BatchCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

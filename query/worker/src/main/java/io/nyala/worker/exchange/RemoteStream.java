@@ -105,7 +105,7 @@ final class RemoteStream extends OutboundStream {
         Registration watch = opened.watch();
         // The listener may run at once, while this stream is locked.
         Registration closeListener =
-                opened.addCloseListener(cause -> service.getScheduler().execute(() -> {
+                opened.addCloseListener(cause -> service.getControlLoop().execute(() -> {
                     if (!doneFuture.isDone()) {
                         listener.failLink(receiver, cause);
                     }

@@ -2,10 +2,10 @@ package io.nyala.cli.backup;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.StateArchive;
 import io.nyala.storage.backup.BackupCopier;
@@ -57,7 +57,7 @@ public final class BackupCommand {
         if (keptCount != null && keptCount < 1) {
             throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "--keep must be at least 1");
         }
-        Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(Setting.NAME.key(), "backup"));
+        Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(DaemonSetting.NAME.key(), "backup"));
         new BackupWriter(settings, BackupDirectory.createDirectory(root)).writeBackup(verifiesExistingFiles, keptCount);
     }
 

@@ -6,7 +6,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.store.StateArchive;

@@ -4,15 +4,15 @@ import io.nyala.catalog.CatalogBackup;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NetworkConfig;
-import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.ViewStore;
 import io.nyala.health.proto.Member;
 import io.nyala.metadata.store.StateArchive;
-import io.nyala.rpc.NettyTransport;
+import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
@@ -62,13 +62,14 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                         NetworkConfig.createFrom(settings).transport().withPort(0));
                 MembershipClient membership = new MembershipClient(
                         transport,
-                        MembershipConfig.forObserver(settings.getValue(Setting.HEALTH_ADDRESS)),
+                        MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)),
                         new EmptyViewStore())) {
             membership.start();
             AtomicLong printNanos = new AtomicLong(System.nanoTime());
             return new BackupCopier(transport, membership::getView, directory, verifiesExistingFiles)
                     .copyFiles(
-                            () -> CatalogBackup.fetchState(transport, settings.getValue(Setting.CATALOG_ADDRESSES)),
+                            () -> CatalogBackup.fetchState(
+                                    transport, settings.getValue(DaemonSetting.CATALOG_ADDRESSES)),
                             (copiedBytes, totalBytes) -> {
                                 if (System.nanoTime() - printNanos.get() > PROGRESS_INTERVAL.toNanos()) {
                                     printNanos.set(System.nanoTime());

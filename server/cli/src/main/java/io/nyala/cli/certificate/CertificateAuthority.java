@@ -1,10 +1,9 @@
 package io.nyala.cli.certificate;
 
 import io.netty.util.NetUtil;
-import io.nyala.cli.cluster.SecretFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.rpc.TlsConfig;
+import io.nyala.rpc.config.TlsConfig;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

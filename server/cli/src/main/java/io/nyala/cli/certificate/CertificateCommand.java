@@ -3,7 +3,7 @@ package io.nyala.cli.certificate;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.daemon.config.NetworkConfig;
-import io.nyala.rpc.TlsConfig;
+import io.nyala.rpc.config.TlsConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

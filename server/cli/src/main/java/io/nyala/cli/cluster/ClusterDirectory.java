@@ -1,11 +1,12 @@
 package io.nyala.cli.cluster;
 
 import io.nyala.cli.certificate.CertificateAuthority;
+import io.nyala.cli.certificate.SecretFiles;
 import io.nyala.common.DurableFiles;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NetworkConfig;
 import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Setting;
-import io.nyala.rpc.TlsConfig;
+import io.nyala.rpc.config.TlsConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,21 +127,21 @@ public final class ClusterDirectory {
 
     /** Writes the configuration file of node, and returns its path. */
     public Path writeNodeConfig(ClusterSpec spec, NodeSpec node) throws IOException {
-        Map<Setting<?>, Object> values = new LinkedHashMap<>();
-        values.put(Setting.NAME, node.name());
-        values.put(Setting.PORT, node.getPeerPort());
-        values.put(Setting.HTTP_PORT, node.getHttpPort());
-        values.put(Setting.SQL_PORT, node.getSqlPort());
-        values.put(Setting.RACK, node.rack());
-        values.put(Setting.DATA_DIRECTORY, getDataDirectory(node));
-        values.put(Setting.IMPORT_DIRECTORY, getImportDirectory(node));
-        values.put(Setting.SECRET_FILE, getSecretFile());
-        values.put(Setting.HEALTH_ADDRESS, formatAddresses(spec, NodeRole.HEALTH));
-        values.put(Setting.CATALOG_ADDRESSES, formatAddresses(spec, NodeRole.CATALOG));
+        Map<DaemonSetting<?>, Object> values = new LinkedHashMap<>();
+        values.put(DaemonSetting.NAME, node.name());
+        values.put(DaemonSetting.PORT, node.getPeerPort());
+        values.put(DaemonSetting.HTTP_PORT, node.getHttpPort());
+        values.put(DaemonSetting.SQL_PORT, node.getSqlPort());
+        values.put(DaemonSetting.RACK, node.rack());
+        values.put(DaemonSetting.DATA_DIRECTORY, getDataDirectory(node));
+        values.put(DaemonSetting.IMPORT_DIRECTORY, getImportDirectory(node));
+        values.put(DaemonSetting.SECRET_FILE, getSecretFile());
+        values.put(DaemonSetting.HEALTH_ADDRESS, formatAddresses(spec, NodeRole.HEALTH));
+        values.put(DaemonSetting.CATALOG_ADDRESSES, formatAddresses(spec, NodeRole.CATALOG));
         // Workers that share a machine would warm up on each other's processors.
-        values.put(Setting.WARM_UP_ROUNDS, 1);
-        values.put(Setting.BOOTSTRAP, !spec.bootstrapped());
-        values.put(Setting.ADMIN_PASSWORD_FILE, getAdminPasswordFile());
+        values.put(DaemonSetting.WARM_UP_ROUNDS, 1);
+        values.put(DaemonSetting.BOOTSTRAP, !spec.bootstrapped());
+        values.put(DaemonSetting.ADMIN_PASSWORD_FILE, getAdminPasswordFile());
         Map<String, Object> lines = new LinkedHashMap<>();
         values.forEach((setting, value) -> {
             if (setting.roles().contains(node.role())) {

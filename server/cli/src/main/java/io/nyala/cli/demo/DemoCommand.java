@@ -1,12 +1,12 @@
 package io.nyala.cli.demo;
 
-import io.nyala.cli.ConnectionOptions;
 import io.nyala.cli.cluster.ClusterCommand;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.cli.cluster.ClusterLauncher;
 import io.nyala.cli.cluster.ClusterOptions;
 import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeSpec;
+import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.cli.sql.OutputFormat;
 import io.nyala.daemon.config.NodeRole;
 import java.io.IOException;

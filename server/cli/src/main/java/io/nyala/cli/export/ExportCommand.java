@@ -1,6 +1,6 @@
 package io.nyala.cli.export;
 
-import io.nyala.cli.ConnectionOptions;
+import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;

@@ -1,7 +1,7 @@
 package io.nyala.cli.load;
 
 import com.github.luben.zstd.ZstdInputStream;
-import io.nyala.storage.StorageErrors;
+import io.nyala.storage.local.StorageErrors;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

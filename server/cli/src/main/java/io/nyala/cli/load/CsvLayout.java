@@ -3,7 +3,7 @@ package io.nyala.cli.load;
 import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.Column;
+import io.nyala.metadata.column.Column;
 import io.nyala.storage.external.ColumnMatcher;
 import java.io.IOException;
 import java.nio.file.Files;

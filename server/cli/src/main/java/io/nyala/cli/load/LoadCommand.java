@@ -1,18 +1,18 @@
 package io.nyala.cli.load;
 
-import io.nyala.cli.ConnectionOptions;
+import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.function.text.SqlQuoting;
-import io.nyala.metadata.Column;
+import io.nyala.metadata.column.Column;
 import io.nyala.parquet.footer.FileSchema;
-import io.nyala.storage.StorageErrors;
 import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.storage.external.PartitionPath;
 import io.nyala.storage.external.UploadStream;
-import io.nyala.vector.Names;
+import io.nyala.storage.local.StorageErrors;
+import io.nyala.vector.type.Names;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

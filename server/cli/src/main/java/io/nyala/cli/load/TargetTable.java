@@ -1,7 +1,7 @@
 package io.nyala.cli.load;
 
 import io.nyala.analyzer.Analyzer;
-import io.nyala.metadata.Column;
+import io.nyala.metadata.column.Column;
 import io.nyala.parser.SqlParser;
 import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.PartitionPath;

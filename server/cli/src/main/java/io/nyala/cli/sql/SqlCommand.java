@@ -3,7 +3,7 @@ package io.nyala.cli.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.cli.ConnectionOptions;
+import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.Console;

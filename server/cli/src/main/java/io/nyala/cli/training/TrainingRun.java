@@ -1,6 +1,5 @@
 package io.nyala.cli.training;
 
-import io.nyala.cli.ConnectionOptions;
 import io.nyala.cli.NyalaCommand;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.cli.cluster.ClusterLauncher;
@@ -8,6 +7,7 @@ import io.nyala.cli.cluster.ClusterOptions;
 import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeSpec;
 import io.nyala.cli.cluster.Ports;
+import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.cli.demo.DemoCommand;
 import io.nyala.cli.demo.SampleStep;
 import io.nyala.common.PortReservation;

@@ -5,7 +5,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.nyala.common.NyalaException;
-import io.nyala.rpc.TlsConfig;
+import io.nyala.rpc.config.TlsConfig;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.nyala.daemon.config;
 
-import io.nyala.rpc.ClusterSecret;
-import io.nyala.rpc.TlsConfig;
-import io.nyala.rpc.TransportConfig;
+import io.nyala.rpc.config.ClusterSecret;
+import io.nyala.rpc.config.TlsConfig;
+import io.nyala.rpc.config.TransportConfig;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
@@ -14,15 +14,15 @@ public record NetworkConfig(TransportConfig transport, int httpPort) {
     private static final int PROCESSORS_PER_DATA_THREAD = 4;
 
     public static NetworkConfig createFrom(Settings settings) {
-        String name = settings.getValue(Setting.NAME);
-        String bindHost = settings.getValue(Setting.BIND_ADDRESS);
+        String name = settings.getValue(DaemonSetting.NAME);
+        String bindHost = settings.getValue(DaemonSetting.BIND_ADDRESS);
         InetAddress bindAddress = resolveBindAddress(bindHost);
         if (bindAddress.isAnyLocalAddress()
-                && settings.findValue(Setting.ADVERTISED_HOST).isEmpty()) {
+                && settings.findValue(DaemonSetting.ADVERTISED_HOST).isEmpty()) {
             throw Settings.createError(
                     "setting advertised-host is required, because bind-address " + bindHost + " is a wildcard");
         }
-        int port = settings.findValue(Setting.PORT)
+        int port = settings.findValue(DaemonSetting.PORT)
                 .orElse(
                         switch (settings.getRole()) {
                             case WORKER -> 7400;
@@ -32,22 +32,23 @@ public record NetworkConfig(TransportConfig transport, int httpPort) {
         TransportConfig transport = new TransportConfig(
                 name,
                 bindHost,
-                settings.findValue(Setting.ADVERTISED_HOST).orElse(bindHost),
+                settings.findValue(DaemonSetting.ADVERTISED_HOST).orElse(bindHost),
                 port,
-                new ClusterSecret(settings.readSecretFile(Setting.SECRET_FILE)),
+                new ClusterSecret(settings.readSecretFile(DaemonSetting.SECRET_FILE)),
                 findTlsConfig(settings, bindAddress),
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_DATA_THREAD),
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT);
         return new NetworkConfig(
-                transport, settings.findValue(Setting.HTTP_PORT).orElse(port + 1));
+                transport, settings.findValue(DaemonSetting.HTTP_PORT).orElse(port + 1));
     }
 
     /** Returns the settings, by key, that make a node use files. */
     public static Map<String, String> formatTlsSettings(TlsConfig files) {
         return Map.of(
-                Setting.TLS_CERTIFICATE_FILE.key(), files.certificateFile().toString(),
-                Setting.TLS_KEY_FILE.key(), files.privateKeyFile().toString(),
-                Setting.TLS_AUTHORITY_FILE.key(), files.authorityFile().toString());
+                DaemonSetting.TLS_CERTIFICATE_FILE.key(),
+                        files.certificateFile().toString(),
+                DaemonSetting.TLS_KEY_FILE.key(), files.privateKeyFile().toString(),
+                DaemonSetting.TLS_AUTHORITY_FILE.key(), files.authorityFile().toString());
     }
 
     private static InetAddress resolveBindAddress(String host) {
@@ -59,9 +60,9 @@ public record NetworkConfig(TransportConfig transport, int httpPort) {
     }
 
     private static @Nullable TlsConfig findTlsConfig(Settings settings, InetAddress bindAddress) {
-        String mode = settings.getValue(Setting.TLS);
+        String mode = settings.getValue(DaemonSetting.TLS);
         boolean hasCertificate =
-                settings.findValue(Setting.TLS_CERTIFICATE_FILE).isPresent();
+                settings.findValue(DaemonSetting.TLS_CERTIFICATE_FILE).isPresent();
         if (mode.equals("off") || (mode.equals("auto") && bindAddress.isLoopbackAddress() && !hasCertificate)) {
             return null;
         }
@@ -72,8 +73,8 @@ public record NetworkConfig(TransportConfig transport, int httpPort) {
                             "Create certificates with \"nyala certificate create\", or set tls to off on a trusted network.");
         }
         return new TlsConfig(
-                settings.getReadableFile(Setting.TLS_CERTIFICATE_FILE),
-                settings.getReadableFile(Setting.TLS_KEY_FILE),
-                settings.getReadableFile(Setting.TLS_AUTHORITY_FILE));
+                settings.getReadableFile(DaemonSetting.TLS_CERTIFICATE_FILE),
+                settings.getReadableFile(DaemonSetting.TLS_KEY_FILE),
+                settings.getReadableFile(DaemonSetting.TLS_AUTHORITY_FILE));
     }
 }

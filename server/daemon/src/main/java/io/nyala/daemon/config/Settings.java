@@ -47,12 +47,12 @@ public final class Settings {
     }
 
     /** Returns the given value, or else the declared default. */
-    public <T> Optional<T> findValue(Setting<T> setting) {
+    public <T> Optional<T> findValue(DaemonSetting<T> setting) {
         return Optional.ofNullable(values.getOrDefault(setting.key(), setting.defaultValue()))
                 .map(setting.parser());
     }
 
-    public <T> T getValue(Setting<T> setting) {
+    public <T> T getValue(DaemonSetting<T> setting) {
         return findValue(setting)
                 .orElseThrow(
                         () -> createError("setting %s is required: pass --%s %s, or add it to the configuration file"
@@ -60,7 +60,7 @@ public final class Settings {
     }
 
     /** Returns the content, without surrounding white space, of the file that setting names. */
-    public String readSecretFile(Setting<Path> setting) {
+    public String readSecretFile(DaemonSetting<Path> setting) {
         Path file = getReadableFile(setting);
         String content = readText(setting.key(), file).strip();
         if (content.isEmpty()) {
@@ -70,7 +70,7 @@ public final class Settings {
     }
 
     /** Returns the file that setting names, after checking that this process can read it. */
-    Path getReadableFile(Setting<Path> setting) {
+    Path getReadableFile(DaemonSetting<Path> setting) {
         Path file = getValue(setting);
         if (!Files.isReadable(file)) {
             throw createError("%s %s does not exist, or user %s may not read it"
@@ -107,7 +107,7 @@ public final class Settings {
     }
 
     private void putValue(String source, String key, String value, List<String> errors) {
-        Optional<Setting<?>> setting = Setting.getSettings().stream()
+        Optional<DaemonSetting<?>> setting = DaemonSetting.getSettings().stream()
                 .filter(candidate -> candidate.key().equals(key))
                 .findFirst();
         if (setting.isEmpty()) {
@@ -126,8 +126,8 @@ public final class Settings {
 
     private static String suggestKey(String key) {
         Set<String> words = Set.copyOf(List.of(key.toLowerCase(Locale.ROOT).split("[-_. ]", -1)));
-        List<String> similarKeys = Setting.getSettings().stream()
-                .map(Setting::key)
+        List<String> similarKeys = DaemonSetting.getSettings().stream()
+                .map(DaemonSetting::key)
                 .filter(candidate -> Arrays.stream(candidate.split("-", -1)).anyMatch(words::contains))
                 .toList();
         return similarKeys.isEmpty() ? "" : "; similar settings: " + String.join(", ", similarKeys);

@@ -2,10 +2,10 @@ package io.nyala.daemon.warmup;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
-import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.NodeIdentity;

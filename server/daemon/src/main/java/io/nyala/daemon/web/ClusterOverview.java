@@ -1,7 +1,7 @@
 package io.nyala.daemon.web;
 
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Setting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.LatencySlot;
 import io.nyala.daemon.proto.NodeStatus;
@@ -48,8 +48,8 @@ public final class ClusterOverview {
         this.membership = membership;
         this.metadata = metadata;
         this.latencyHistory = latencyHistory;
-        this.healthAddress = settings.getValue(Setting.HEALTH_ADDRESS);
-        this.catalogAddresses = settings.getValue(Setting.CATALOG_ADDRESSES);
+        this.healthAddress = settings.getValue(DaemonSetting.HEALTH_ADDRESS);
+        this.catalogAddresses = settings.getValue(DaemonSetting.CATALOG_ADDRESSES);
     }
 
     /** Makes this node answer the overviews of all workers with its status. */

@@ -2,13 +2,13 @@ package io.nyala.daemon.web;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.attempt.AttemptProfile;
-import io.nyala.coordinator.history.QueryDetail;
 import io.nyala.coordinator.security.VisibleQueries;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.runtime.history.AttemptProfile;
+import io.nyala.runtime.history.QueryDetail;
 import io.nyala.worker.proto.OperatorProfile;
 import java.util.ArrayList;
 import java.util.HashMap;

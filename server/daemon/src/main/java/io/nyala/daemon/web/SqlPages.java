@@ -2,8 +2,8 @@ package io.nyala.daemon.web;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.daemon.LocalSession;
 import io.nyala.daemon.proto.PageRequest;
+import io.nyala.daemon.session.LocalSession;
 import io.nyala.function.text.SqlQuoting;
 import java.util.List;
 import java.util.Map;

@@ -18,7 +18,7 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.TransportConfig;
+import io.nyala.rpc.config.TransportConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -8,7 +8,7 @@ import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.daemon.proto.LoginRequest;
 import io.nyala.daemon.proto.WebUser;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Role;
 import io.nyala.rpc.NodeIdentity;
 import java.security.SecureRandom;
 import java.time.Duration;

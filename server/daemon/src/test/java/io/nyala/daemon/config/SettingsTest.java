@@ -22,12 +22,12 @@ class SettingsTest {
         Path file = writeFile(
                 "\uFEFF# comment\r\n\r\nname = first\r\nsql-port=6000\r\n  drain-timeout = 2min\r\nbootstrap = true\r\n");
         Settings settings = Settings.load(NodeRole.WORKER, file, Map.of("name", "second", "query-memory", "3G"));
-        assertThat(settings.getValue(Setting.NAME)).isEqualTo("second");
-        assertThat(settings.getValue(Setting.SQL_PORT)).isEqualTo(6000);
-        assertThat(settings.getValue(Setting.DRAIN_TIMEOUT)).isEqualTo(Duration.ofMinutes(2));
-        assertThat(settings.getValue(Setting.QUERY_MEMORY)).isEqualTo(3L << 30);
-        assertThat(settings.getValue(Setting.BIND_ADDRESS)).isEqualTo("127.0.0.1");
-        assertThatThrownBy(() -> settings.getValue(Setting.DATA_DIRECTORY))
+        assertThat(settings.getValue(DaemonSetting.NAME)).isEqualTo("second");
+        assertThat(settings.getValue(DaemonSetting.SQL_PORT)).isEqualTo(6000);
+        assertThat(settings.getValue(DaemonSetting.DRAIN_TIMEOUT)).isEqualTo(Duration.ofMinutes(2));
+        assertThat(settings.getValue(DaemonSetting.QUERY_MEMORY)).isEqualTo(3L << 30);
+        assertThat(settings.getValue(DaemonSetting.BIND_ADDRESS)).isEqualTo("127.0.0.1");
+        assertThatThrownBy(() -> settings.getValue(DaemonSetting.DATA_DIRECTORY))
                 .hasMessageContaining("data-directory is required");
     }
 
@@ -49,7 +49,7 @@ class SettingsTest {
     @Test
     void boundsDurations() {
         assertThat(Settings.load(NodeRole.WORKER, null, Map.of("repair-delay", "2h"))
-                        .getValue(Setting.REPAIR_DELAY))
+                        .getValue(DaemonSetting.REPAIR_DELAY))
                 .hasMinutes(120);
         assertThatThrownBy(() -> Settings.load(
                         NodeRole.HEALTH, null, Map.of("suspect-timeout", "0s", "repair-delay", "999999999h")))
@@ -86,7 +86,7 @@ class SettingsTest {
     @Test
     void referenceInTheDocsIsCurrent() throws IOException {
         StringBuilder table = new StringBuilder("| Setting | Roles | Meaning |\n|---|---|---|\n");
-        for (Setting<?> setting : Setting.getSettings()) {
+        for (DaemonSetting<?> setting : DaemonSetting.getSettings()) {
             String roles = setting.roles().size() == NodeRole.values().length
                     ? "all"
                     : setting.roles().stream().map(NodeRole::getLabel).collect(Collectors.joining(", "));

@@ -3,8 +3,8 @@ package io.nyala.daemon.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.rpc.NettyTransport;
-import io.nyala.rpc.TransportConfig;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -8,7 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;

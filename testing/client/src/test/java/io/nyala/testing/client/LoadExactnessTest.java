@@ -5,7 +5,7 @@ import static io.nyala.testing.client.ParquetFixtures.writeFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

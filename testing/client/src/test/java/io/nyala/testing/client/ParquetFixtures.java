@@ -2,7 +2,7 @@ package io.nyala.testing.client;
 
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.nyala.testing.client;
 
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;

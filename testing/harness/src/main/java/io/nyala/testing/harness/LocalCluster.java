@@ -9,8 +9,8 @@ import io.nyala.cli.cluster.NodeSpec;
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.FileTrees;
 import io.nyala.common.PortReservation;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -85,8 +85,9 @@ public final class LocalCluster implements AutoCloseable {
             Map<String, String> settings) {
         Map<String, String> allSettings = new TreeMap<>(settings);
         allSettings.put(
-                Setting.PARENT_PID.key(), Long.toString(ProcessHandle.current().pid()));
-        allSettings.putIfAbsent(Setting.WARM_UP_ROUNDS.key(), "0");
+                DaemonSetting.PARENT_PID.key(),
+                Long.toString(ProcessHandle.current().pid()));
+        allSettings.putIfAbsent(DaemonSetting.WARM_UP_ROUNDS.key(), "0");
         return new LocalCluster(
                 root,
                 ports,

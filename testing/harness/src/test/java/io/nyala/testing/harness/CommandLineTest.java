@@ -3,10 +3,10 @@ package io.nyala.testing.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.cli.ConnectionOptions;
 import io.nyala.cli.NyalaCommand;
-import io.nyala.cli.VerifyingSocketFactory;
 import io.nyala.cli.cluster.Ports;
+import io.nyala.cli.connection.ConnectionOptions;
+import io.nyala.cli.connection.VerifyingSocketFactory;
 import io.nyala.common.PortReservation;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;

@@ -7,11 +7,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.nyala.cli.certificate.CertificateAuthority;
 import io.nyala.rpc.Lane;
-import io.nyala.rpc.NettyTransport;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Payloads;
-import io.nyala.rpc.TlsConfig;
-import io.nyala.rpc.TransportConfig;
+import io.nyala.rpc.config.TlsConfig;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -93,7 +93,7 @@ class FanOutTest {
     private static long readCpuNanos(NettyTransport coordinator) {
         Supplier<Long> threadClock = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
         return threadClock.get()
-                + CompletableFuture.supplyAsync(threadClock, coordinator.getScheduler())
+                + CompletableFuture.supplyAsync(threadClock, coordinator.getControlLoop())
                         .join();
     }
 

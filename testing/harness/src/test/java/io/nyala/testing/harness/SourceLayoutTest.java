@@ -26,6 +26,7 @@ class SourceLayoutTest {
             "daemon",
             "pgwire",
             "coordinator",
+            "runtime",
             "worker",
             "execution",
             "optimizer",
@@ -43,11 +44,13 @@ class SourceLayoutTest {
             "vector",
             "common");
 
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.nyala");
+
     @Test
     void dependenciesPointDownward() {
-        JavaClasses classes = new ClassFileImporter()
-                .withImportOption(new ImportOption.DoNotIncludeTests())
-                .importPackages("io.nyala");
+
         for (int index = 1; index < MODULE_ORDER.size(); index++) {
             ArchRuleDefinition.noClasses()
                     .that()
@@ -57,19 +60,17 @@ class SourceLayoutTest {
                     .resideInAnyPackage(MODULE_ORDER.subList(0, index).stream()
                             .map(SourceLayoutTest::getPackagePattern)
                             .toArray(String[]::new))
-                    .check(classes);
+                    .check(CLASSES);
         }
     }
 
     @Test
-    void optimizerPackagesHaveNoCycles() {
+    void packagesHaveNoCycles() {
         SlicesRuleDefinition.slices()
                 .matching("io.nyala.(**)")
                 .should()
                 .beFreeOfCycles()
-                .check(new ClassFileImporter()
-                        .withImportOption(new ImportOption.DoNotIncludeTests())
-                        .importPackages("io.nyala.optimizer", "io.nyala.plan"));
+                .check(CLASSES);
     }
 
     @Test

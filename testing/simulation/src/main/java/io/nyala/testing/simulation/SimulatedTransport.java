@@ -2,18 +2,18 @@ package io.nyala.testing.simulation;
 
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.Connection;
-import io.nyala.rpc.ConnectionPool;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.MessageHandler;
-import io.nyala.rpc.MessageRouter;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.RunningTime;
-import io.nyala.rpc.Scheduler;
-import io.nyala.rpc.SilenceTimer;
-import io.nyala.rpc.TransportConfig;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.protocol.ConnectionPool;
+import io.nyala.rpc.protocol.MessageRouter;
+import io.nyala.rpc.protocol.RunningTime;
+import io.nyala.rpc.protocol.SilenceTimer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -23,7 +23,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One simulated process: its transport and its scheduler. It can be paused and killed. */
-public final class SimulatedTransport implements RpcTransport, Scheduler {
+public final class SimulatedTransport implements RpcTransport, ControlLoop {
     private static final Duration TICK_INTERVAL = SilenceTimer.getTickInterval(TransportConfig.DEFAULT_SILENCE_TIMEOUT);
 
     final SimulatedNetwork network;
@@ -136,7 +136,7 @@ public final class SimulatedTransport implements RpcTransport, Scheduler {
     }
 
     @Override
-    public Scheduler getScheduler() {
+    public ControlLoop getControlLoop() {
         return this;
     }
 

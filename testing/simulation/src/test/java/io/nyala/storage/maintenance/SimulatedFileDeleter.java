@@ -1,12 +1,12 @@
 package io.nyala.storage.maintenance;
 
 import io.nyala.health.MembershipService;
-import io.nyala.metadata.FileDeletion;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.rpc.Scheduler;
 import io.nyala.storage.local.ReplicaDirectory;
-import io.nyala.storage.transfer.Peers;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaPins;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -42,21 +42,21 @@ public final class SimulatedFileDeleter {
                     when name.equals("waitUntilDurable") && skipsWait.get() -> CompletableFuture.completedFuture(null);
                     default -> method.invoke(metadata, arguments);
                 });
-        Scheduler scheduler = process.getScheduler();
+        ControlLoop controlLoop = process.getControlLoop();
         FileDeleter deleter = new FileDeleter(
-                new Peers(process, membership, fencedMetadata),
+                new ClusterServices(process, membership, fencedMetadata),
                 directory,
                 null,
-                new ReplicaPins(scheduler),
-                task -> (skipsWait.get() ? (Executor) Runnable::run : scheduler).execute(task),
-                scheduler);
+                new ReplicaPins(controlLoop),
+                task -> (skipsWait.get() ? (Executor) Runnable::run : controlLoop).execute(task),
+                controlLoop);
         metadata.setDeletionListener(deletion -> {
             skipsWait.set(!waitsForDurablePurge && deletion instanceof FileDeletion.RemovedFiles);
             deleter.submitDeletion(deletion);
             skipsWait.set(false);
         });
-        scheduler.scheduleRepeating(
+        controlLoop.scheduleRepeating(
                 RECLAIM_INTERVAL,
-                () -> metadata.getFencedSnapshot(0, false).thenRun(() -> scheduler.execute(deleter::reclaimFiles)));
+                () -> metadata.getFencedSnapshot(0, false).thenRun(() -> controlLoop.execute(deleter::reclaimFiles)));
     }
 }

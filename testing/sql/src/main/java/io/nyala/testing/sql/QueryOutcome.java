@@ -2,7 +2,7 @@ package io.nyala.testing.sql;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.nyala.vector.TypeKind;
+import io.nyala.vector.type.TypeKind;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;

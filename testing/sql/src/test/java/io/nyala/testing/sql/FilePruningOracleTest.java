@@ -7,7 +7,7 @@ import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.testing.sql.random.PruningRun;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

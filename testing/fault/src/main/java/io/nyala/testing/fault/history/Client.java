@@ -51,7 +51,7 @@ final class Client implements AutoCloseable {
      * @param isShuffleForced makes joins repartition both inputs
      * @param isSessionCarried continues the session through min_metadata_version
      */
-    boolean connectTo(Endpoint endpoint, boolean isShuffleForced, boolean isSessionCarried) {
+    boolean connectTo(WorkerUri endpoint, boolean isShuffleForced, boolean isSessionCarried) {
         close();
         if (!isSessionCarried || hasWriteAfterLastRead) {
             session = SESSION_COUNT.incrementAndGet();

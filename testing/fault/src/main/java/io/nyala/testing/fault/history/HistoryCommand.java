@@ -81,7 +81,7 @@ public final class HistoryCommand {
         try (HistoryFile history = new HistoryFile(file, seed, false)) {
             Workload workload = new Workload(
                     history,
-                    urls.stream().map(Endpoint::createFromUrl).toList(),
+                    urls.stream().map(WorkerUri::createFromUrl).toList(),
                     seed,
                     EXTERNAL_STATEMENT_TIMEOUT,
                     false);

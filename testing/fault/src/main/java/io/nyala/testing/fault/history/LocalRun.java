@@ -4,7 +4,7 @@ import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.cli.cluster.ClusterOptions;
 import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeSpec;
-import io.nyala.daemon.config.Setting;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.testing.fault.network.ProxiedCluster;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
@@ -41,10 +41,10 @@ record LocalRun(
     private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(75);
     /** Makes repair, compaction and deletion happen within a run, and turns the dispatch records on. */
     private static final Map<String, String> SETTINGS = Map.of(
-            Setting.LOG_LEVEL.key(), "debug",
-            Setting.REPAIR_DELAY.key(), "5s",
-            Setting.COMPACTION_DELAY.key(), "10s",
-            Setting.DELETION_GRACE_PERIOD.key(), "90s");
+            DaemonSetting.LOG_LEVEL.key(), "debug",
+            DaemonSetting.REPAIR_DELAY.key(), "5s",
+            DaemonSetting.COMPACTION_DELAY.key(), "10s",
+            DaemonSetting.DELETION_GRACE_PERIOD.key(), "90s");
 
     /** Returns the history file. */
     Path recordHistory() throws IOException, InterruptedException, SQLException {
@@ -91,9 +91,9 @@ record LocalRun(
         }
     }
 
-    private List<Endpoint> listEndpoints(LocalCluster nodes) {
+    private List<WorkerUri> listEndpoints(LocalCluster nodes) {
         return IntStream.range(0, workerCount)
-                .mapToObj(index -> new Endpoint(nodes.getWorkerNames().get(index), URI.create(nodes.getSqlUrl(index))))
+                .mapToObj(index -> new WorkerUri(nodes.getWorkerNames().get(index), URI.create(nodes.getSqlUrl(index))))
                 .toList();
     }
 

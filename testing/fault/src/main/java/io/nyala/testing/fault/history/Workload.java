@@ -28,7 +28,7 @@ final class Workload {
             task -> Thread.ofPlatform().daemon().start(task);
 
     private final HistoryFile history;
-    private final List<Endpoint> endpoints;
+    private final List<WorkerUri> endpoints;
     private final Duration statementTimeout;
     private final boolean isSyncOnly;
     private final SplittableRandom seedSource;
@@ -38,7 +38,7 @@ final class Workload {
     private final List<CompletableFuture<Void>> clientFutures = new ArrayList<>();
     private long setupVersion;
 
-    Workload(HistoryFile history, List<Endpoint> endpoints, long seed, Duration statementTimeout, boolean isSyncOnly) {
+    Workload(HistoryFile history, List<WorkerUri> endpoints, long seed, Duration statementTimeout, boolean isSyncOnly) {
         this.history = history;
         this.endpoints = endpoints;
         this.statementTimeout = statementTimeout;
@@ -103,7 +103,7 @@ final class Workload {
                     () -> connectToAnyWorker(client, seedSource)
                             && client.runWrite(WriteKind.APPEND, writeCount.incrementAndGet(), true)
                                     == Outcome.ACKNOWLEDGED);
-            for (Endpoint endpoint : endpoints.stream()
+            for (WorkerUri endpoint : endpoints.stream()
                     .filter(candidate -> isRemainingWorker.test(candidate.name()))
                     .toList()) {
                 Await.waitUntil(

@@ -5,8 +5,8 @@ import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeSpec;
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.PortReservation;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Setting;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,9 +23,9 @@ public record ProxiedCluster(LocalCluster nodes, LinkProxy proxy) implements Aut
         ClusterSpec spec = ClusterSpec.create(
                 new ClusterOptions(workerCount, catalogReplicaCount, ports.getBasePort(), heapBytes, Map.of()));
         Map<String, String> settings = new HashMap<>(extraSettings);
-        settings.put(Setting.ADVERTISED_HOST.key(), LinkProxy.PROXY_HOST);
-        settings.put(Setting.HEALTH_ADDRESS.key(), formatAddresses(spec, NodeRole.HEALTH));
-        settings.put(Setting.CATALOG_ADDRESSES.key(), formatAddresses(spec, NodeRole.CATALOG));
+        settings.put(DaemonSetting.ADVERTISED_HOST.key(), LinkProxy.PROXY_HOST);
+        settings.put(DaemonSetting.HEALTH_ADDRESS.key(), formatAddresses(spec, NodeRole.HEALTH));
+        settings.put(DaemonSetting.CATALOG_ADDRESSES.key(), formatAddresses(spec, NodeRole.CATALOG));
         LinkProxy proxy =
                 new LinkProxy(spec.nodes().stream().collect(Collectors.toMap(NodeSpec::name, NodeSpec::getPeerPort)));
         return new ProxiedCluster(

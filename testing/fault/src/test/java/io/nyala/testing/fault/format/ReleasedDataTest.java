@@ -15,7 +15,7 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

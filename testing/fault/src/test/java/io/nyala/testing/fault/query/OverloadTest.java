@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

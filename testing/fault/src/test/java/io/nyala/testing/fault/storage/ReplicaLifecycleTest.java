@@ -10,7 +10,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.vector.Batch;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Role;
+import io.nyala.metadata.access.Role;
 import io.nyala.testing.simulation.SimulatedTransport;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -5,11 +5,11 @@ import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.WriteStatistics;
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;
+import io.nyala.metadata.statistics.WriteStatistics;
 import java.util.List;
 
 /** The disks of another cluster with the same node names, whose epoch, version and term outrank those of any run. */

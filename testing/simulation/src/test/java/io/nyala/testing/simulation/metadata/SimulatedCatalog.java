@@ -1,6 +1,6 @@
 package io.nyala.testing.simulation.metadata;
 
-import io.nyala.catalog.CatalogConfig;
+import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;

@@ -1,6 +1,6 @@
 package io.nyala.testing.simulation.metadata;
 
-import io.nyala.metadata.codec.Blob;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.ReplicaStorage;

@@ -1,10 +1,10 @@
 package io.nyala.testing.simulation.metadata;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.nyala.catalog.CatalogConfig;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.raft.VotingBarrier;
+import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.CatalogRuntime;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.service.ReplicatedLog;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.attempt.RunOptions;
+import io.nyala.runtime.attempt.RunOptions;
 import io.nyala.testing.simulation.SimulatedTransport;
 import io.nyala.testing.simulation.Simulator;
 import io.nyala.testing.simulation.query.QueryCluster.Run;

@@ -2,14 +2,14 @@ package io.nyala.testing.simulation.query;
 
 import io.nyala.common.NyalaException;
 import io.nyala.execution.ExecutionStatistics;
-import io.nyala.execution.FragmentAssignment;
 import io.nyala.execution.QueryHandle;
+import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.scan.ScanSplit;
-import io.nyala.metadata.DataFile;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.plan.Fragment;
-import io.nyala.rpc.Scheduler;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.vector.Batch;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
@@ -32,19 +32,19 @@ import java.util.stream.LongStream;
 final class ModelExecution implements QueryHandle {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
-    private final Scheduler scheduler;
+    private final ControlLoop controlLoop;
     private final ToLongFunction<DataFile> scanNanos;
     private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
     private final List<FragmentRun> runs = new ArrayList<>();
     private final long startNanos;
 
     /** @param scanNanos returns the time that a file takes, or throws the error of its scan */
-    ModelExecution(Scheduler scheduler, ToLongFunction<DataFile> scanNanos, List<FragmentAssignment> fragments) {
-        this.scheduler = scheduler;
+    ModelExecution(ControlLoop controlLoop, ToLongFunction<DataFile> scanNanos, List<FragmentAssignment> fragments) {
+        this.controlLoop = controlLoop;
         this.scanNanos = scanNanos;
-        this.startNanos = scheduler.getNanos();
+        this.startNanos = controlLoop.getNanos();
         fragments.forEach(fragment -> runs.add(new FragmentRun(fragment)));
-        runs.forEach(run -> scheduler.execute(run::runStep));
+        runs.forEach(run -> controlLoop.execute(run::runStep));
     }
 
     /** Returns the rows of file. They do not compress, so that a large file fills several frames. */
@@ -102,12 +102,12 @@ final class ModelExecution implements QueryHandle {
                 if (sink.isAbandoned() || (sources.isEmpty() && splits.isEmpty())) {
                     finishRun();
                 } else if (!sink.getWritableFuture().isDone()) {
-                    scheduler.schedule(POLL_INTERVAL, this::runStep);
+                    controlLoop.schedule(POLL_INTERVAL, this::runStep);
                 } else if (!sources.isEmpty()) {
                     readSource(sources.element());
                 } else {
                     DataFile file = splits.remove().file();
-                    scheduler.schedule(Duration.ofNanos(scanNanos.applyAsLong(file)), () -> {
+                    controlLoop.schedule(Duration.ofNanos(scanNanos.applyAsLong(file)), () -> {
                         if (!completionFuture.isDone()) {
                             emitRows(createRows(file));
                             runStep();
@@ -125,9 +125,9 @@ final class ModelExecution implements QueryHandle {
             }
             if (source.isFinished()) {
                 sources.remove().close();
-                scheduler.execute(this::runStep);
+                controlLoop.execute(this::runStep);
             } else {
-                source.getReadyFuture().thenRunAsync(this::runStep, scheduler);
+                source.getReadyFuture().thenRunAsync(this::runStep, controlLoop);
             }
         }
 
@@ -149,7 +149,7 @@ final class ModelExecution implements QueryHandle {
 
         private void finishRun() {
             sources.forEach(ExchangeSource::close);
-            endNanos = scheduler.getNanos() - startNanos + 1;
+            endNanos = controlLoop.getNanos() - startNanos + 1;
             sink.finishOutput();
             if (runs.stream().allMatch(run -> run.endNanos > 0)) {
                 completionFuture.complete(null);

@@ -1,20 +1,20 @@
 package io.nyala.testing.simulation.query;
 
-import io.nyala.coordinator.attempt.QueryRequest;
-import io.nyala.coordinator.attempt.RunOptions;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.function.expression.Expression;
-import io.nyala.metadata.ColumnMapping;
-import io.nyala.metadata.DataFile;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.ReplicaSet;
-import io.nyala.metadata.TableMetadata;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.ScanFiles;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
+import io.nyala.runtime.attempt.QueryRequest;
+import io.nyala.runtime.attempt.RunOptions;
 import java.lang.reflect.Proxy;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package io.nyala.testing.simulation.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.coordinator.admission.PermitClient;
-import io.nyala.coordinator.admission.PermitServer;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.NodeIdentity;
+import io.nyala.runtime.admission.PermitClient;
+import io.nyala.runtime.admission.PermitServer;
 import io.nyala.testing.simulation.SimulatedNetwork;
 import io.nyala.testing.simulation.SimulatedTransport;
 import io.nyala.testing.simulation.Simulator;

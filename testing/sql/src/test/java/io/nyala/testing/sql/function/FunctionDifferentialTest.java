@@ -6,7 +6,7 @@ import io.nyala.function.registry.Overload;
 import io.nyala.function.registry.TypePattern;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.testing.sql.PostgresServer;
-import io.nyala.vector.DataType;
+import io.nyala.vector.type.DataType;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;

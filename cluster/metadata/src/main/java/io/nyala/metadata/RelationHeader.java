@@ -1,8 +1,0 @@
-package io.nyala.metadata;
-
-/**
- * What tables and views have in common.
- *
- * @param id unique among all objects; serves as the OID
- */
-public record RelationHeader(int id, int schemaId, String name, int ownerId) {}

@@ -1,0 +1,55 @@
+package io.nyala.metadata.file;
+
+import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable, packed list of a table's files, sorted by partition values. One partition may span manifests. */
+public interface Manifest {
+    int getFileCount();
+
+    long getTotalRowCount();
+
+    long getTotalSizeBytes();
+
+    /** Returns the least non-NULL value of the partition key column at keyIndex, or null if all are NULL. */
+    @Nullable
+    Object getKeyMinimum(int keyIndex);
+
+    @Nullable
+    Object getKeyMaximum(int keyIndex);
+
+    boolean hasNullKey(int keyIndex);
+
+    /** Decodes the partition key column at keyIndex, with one row per file. */
+    Vector getKeyVector(int keyIndex, DataType keyType);
+
+    long getFileId(int fileIndex);
+
+    long getSizeBytes(int fileIndex);
+
+    long getRowCount(int fileIndex);
+
+    int getReplicaSetId(int fileIndex);
+
+    int getColumnMappingId(int fileIndex);
+
+    /** Returns null if no file has an attribute with tag. */
+    default @Nullable AttributeColumn findAttribute(int tag) {
+        return findAttributes(tag, 1)[0];
+    }
+
+    /** Like findAttribute for tagCount consecutive tags. Each call parses the header, which keeps the heap small. */
+    @Nullable
+    AttributeColumn[] findAttributes(int firstTag, int tagCount);
+
+    FileAttributes getAttributes(int fileIndex);
+
+    DataFile getFile(int fileIndex);
+
+    default List<DataFile> getFiles() {
+        return IntStream.range(0, getFileCount()).mapToObj(this::getFile).toList();
+    }
+}

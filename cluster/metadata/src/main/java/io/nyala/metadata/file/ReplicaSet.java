@@ -1,0 +1,11 @@
+package io.nyala.metadata.file;
+
+import java.util.List;
+
+/**
+ * The workers that hold every file that names this set.
+ *
+ * @param workerNames sorted
+ * @param modifiedVersion the last metadata version that changed the workers or added a file to the set
+ */
+public record ReplicaSet(int id, List<String> workerNames, long modifiedVersion) {}

@@ -1,0 +1,30 @@
+package io.nyala.metadata.format;
+
+/**
+ * An optional field of a table, view or role, or of the cluster. The class that uses the field encodes its bytes, which
+ * must be equal for equal values. A tag is stored on disk, so it is never changed or reused. Negative tags hold
+ * comments.
+ */
+public enum Extension {
+    VIEW_RESOLVED_QUERY(1),
+    ROLE_SETTINGS(2),
+    ROLE_LIMITS(3),
+    TABLE_SORT_KEY(4),
+
+    CLUSTER_IDENTITY(6),
+    TABLE_BOUND_COLUMNS(7),
+    ROLE_DEFAULT_PRIVILEGES(20),
+
+    /** Present while the table may have rows of imports that are missing from its ImportedFiles. */
+    TABLE_UNRECORDED_IMPORTS(12);
+
+    private final int tag;
+
+    Extension(int tag) {
+        this.tag = tag;
+    }
+
+    public int getTag() {
+        return tag;
+    }
+}

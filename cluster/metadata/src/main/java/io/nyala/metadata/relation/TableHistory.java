@@ -1,0 +1,20 @@
+package io.nyala.metadata.relation;
+
+import java.util.List;
+
+/** The earlier versions of tables that one snapshot can still read. They expire with the deletion of their files. */
+public interface TableHistory {
+    /** Throws SNAPSHOT_TOO_OLD if version has expired. */
+    void checkRetained(long version);
+
+    /** Returns the last version before the first commit that is later than timeMicros. Throws if it is not known. */
+    long findVersion(long timeMicros);
+
+    /** Returns an existing table with the columns and files that it had at version. Throws if it had none. */
+    TableMetadata getTable(int tableId, long version);
+
+    /** Returns the tables that Change.UndropTable can restore, the most recently dropped first. */
+    List<DroppedTable> listDroppedTables();
+
+    record DroppedTable(RelationHeader header, String schemaName) {}
+}

@@ -1,0 +1,33 @@
+package io.nyala.metadata.relation;
+
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.statistics.TableStatistics;
+import java.util.List;
+import java.util.Map;
+
+/** An immutable version of one table. Snapshots share the instance until the table changes. */
+public non-sealed interface TableMetadata extends Relation {
+    /** Returns an empty list for an unpartitioned table. */
+    List<Column> getPartitionKey();
+
+    int getNextColumnId();
+
+    TableStatistics getStatistics();
+
+    ColumnMapping getColumnMapping(int columnMappingId);
+
+    List<Manifest> getManifests();
+
+    /** Returns the files whose partition values equal valuesByColumnId, where NULL equals NULL. */
+    List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId);
+
+    /** Returns those of fileIds that are in the table. */
+    List<DataFile> findFilesById(List<Long> fileIds);
+
+    boolean hasFiles(PartitionSelection selection);
+
+    long countRows(PartitionSelection selection);
+}

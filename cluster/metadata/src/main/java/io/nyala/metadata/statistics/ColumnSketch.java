@@ -1,0 +1,50 @@
+package io.nyala.metadata.statistics;
+
+import com.google.protobuf.ByteString;
+import io.nyala.vector.Values;
+import org.apache.datasketches.hll.HllSketch;
+import org.apache.datasketches.hll.HllUnion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mergeable summary of the values written to one column.
+ *
+ * @param distinctSketch a compact DataSketches HllSketch of LOG_BUCKET_COUNT, or empty if the values were not read
+ */
+public record ColumnSketch(
+        long rowCount,
+        long nullCount,
+        @Nullable Object minimum,
+        @Nullable Object maximum,
+        ByteString distinctSketch) {
+    public static final int LOG_BUCKET_COUNT = 10;
+
+    /** Both sketches must hold values of one boxed class. */
+    public ColumnSketch mergeSketch(ColumnSketch other) {
+        boolean keepsMaximum =
+                other.maximum == null || (maximum != null && Values.compareValues(maximum, other.maximum) >= 0);
+        return new ColumnSketch(
+                rowCount + other.rowCount,
+                nullCount + other.nullCount,
+                Values.compareValues(minimum, other.minimum) <= 0 ? minimum : other.minimum,
+                keepsMaximum ? maximum : other.maximum,
+                mergeDistinctSketch(other.distinctSketch));
+    }
+
+    public ColumnStatistics toStatistics() {
+        long distinctCount = distinctSketch.isEmpty()
+                ? 0
+                : Math.round(HllSketch.heapify(distinctSketch.toByteArray()).getEstimate());
+        return new ColumnStatistics(distinctCount, rowCount == 0 ? 0 : (double) nullCount / rowCount, minimum, maximum);
+    }
+
+    private ByteString mergeDistinctSketch(ByteString other) {
+        if (distinctSketch.isEmpty() || other.isEmpty()) {
+            return distinctSketch.concat(other);
+        }
+        HllUnion union = new HllUnion(LOG_BUCKET_COUNT);
+        union.update(HllSketch.heapify(distinctSketch.toByteArray()));
+        union.update(HllSketch.heapify(other.toByteArray()));
+        return ByteString.copyFrom(union.getResult().toCompactByteArray());
+    }
+}

@@ -1,0 +1,40 @@
+package io.nyala.storage.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * @param dataDirectory holds this worker's replicas, and belongs to the store alone
+ * @param importDirectory the only directory from which IMPORT FILES reads
+ * @param cacheBytes the disk space for copies of other workers' files
+ * @param reservedBytes the free disk space below which new replicas are refused, so that metadata can still be written
+ * @param repairDelay how long a worker may be dead before its replicas are copied elsewhere
+ * @param repairBytesPerSecond the rate at which this worker receives repaired replicas
+ * @param scrubBytesPerSecond the rate at which this worker verifies its replicas
+ * @param scrubInterval the pause between two passes over all replicas
+ * @param compactionDelay the pause between two rounds of compaction, and the least age of a file that is merged
+ */
+public record StorageConfig(
+        Path dataDirectory,
+        Path importDirectory,
+        long cacheBytes,
+        long reservedBytes,
+        Duration repairDelay,
+        long repairBytesPerSecond,
+        long scrubBytesPerSecond,
+        Duration scrubInterval,
+        Duration compactionDelay) {
+    /** Uses the default of every other setting. */
+    public StorageConfig(Path dataDirectory, Path importDirectory) {
+        this(
+                dataDirectory,
+                importDirectory,
+                2L << 30,
+                128L << 20,
+                Duration.ofMinutes(5),
+                50L << 20,
+                8L << 20,
+                Duration.ofHours(6),
+                Duration.ofMinutes(5));
+    }
+}

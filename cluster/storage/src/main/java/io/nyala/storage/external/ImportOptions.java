@@ -1,0 +1,23 @@
+package io.nyala.storage.external;
+
+import io.nyala.metadata.file.ImportedFiles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What IMPORT FILES reads.
+ *
+ * @param path relative to each worker's import directory
+ * @param isMove whether the import removes the source files, so that no replica needs to be a copy
+ * @param skippedFiles for IMPORT NEW FILES the files to leave out, and otherwise null
+ * @param skipsStoppedWorkers whether a dead worker causes a warning instead of an error
+ * @param skipsHiddenFiles as in SourceTree.listFiles
+ * @param isRecordOnly whether the files are recorded as imported without adding their rows
+ */
+public record ImportOptions(
+        String path,
+        boolean isMove,
+        ColumnCoverage coverage,
+        @Nullable ImportedFiles skippedFiles,
+        boolean skipsStoppedWorkers,
+        boolean skipsHiddenFiles,
+        boolean isRecordOnly) {}

@@ -1,0 +1,223 @@
+package io.nyala.storage.service;
+
+import io.nyala.common.MonotonicClock;
+import io.nyala.common.ThreadPools;
+import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parquet.write.WrittenFile;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.FileStore;
+import io.nyala.storage.backup.BackupServer;
+import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.external.ImportOptions;
+import io.nyala.storage.external.ImportResult;
+import io.nyala.storage.external.ImportServer;
+import io.nyala.storage.external.MovedSources;
+import io.nyala.storage.external.PartitionPath.ValueParser;
+import io.nyala.storage.external.TableImport;
+import io.nyala.storage.external.TreeDescription;
+import io.nyala.storage.external.TreeListing;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.FileOpener;
+import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.ReplicaFailureException;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.maintenance.GuardedMetadataService;
+import io.nyala.storage.maintenance.Maintenance;
+import io.nyala.storage.maintenance.StorageStatistics;
+import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.FileDownloader;
+import io.nyala.storage.transfer.FileReplicator;
+import io.nyala.storage.transfer.RemoteFileCache;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaReports;
+import io.nyala.storage.transfer.ReplicaServer;
+import io.nyala.storage.transfer.RestoreSource;
+import io.nyala.storage.write.SortingWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** The file store of a worker in a cluster: the entry class of this module. */
+public final class StorageService implements FileStore, AutoCloseable {
+    private final ClusterServices services;
+    private final ReplicaDirectory directory;
+    private final FileOpener opener;
+    private final ExecutorService blockingExecutor = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("storage-io-", 0).factory());
+    /** Platform threads, because computation on a virtual thread would keep other tasks off its carrier. */
+    private final ExecutorService fileExecutor =
+            ThreadPools.createOnDemandPool("storage-file", Runtime.getRuntime().availableProcessors());
+
+    private final SuspectReplicas suspects = new SuspectReplicas();
+    private final List<Registration> registrations = new ArrayList<>();
+    private final ReplicaReports reports;
+    private final GuardedMetadataService guardedMetadata;
+    private final ReplicaCopier copier;
+    private final FileReplicator replicator;
+    private final RemoteFileCache cache;
+    private final Maintenance maintenance;
+    private final MovedSources movedSources;
+    private final ImportServer importServer;
+
+    private StorageService(StorageConfig config, ClusterServices services, RestoreSource restoreSource)
+            throws IOException {
+        this.services = services;
+        opener = new FileOpener(fileId -> !services.metadata().getSnapshot().isInitialLevelFile(fileId));
+        directory = new ReplicaDirectory(config.dataDirectory());
+        ReplicaPins pins = new ReplicaPins(MonotonicClock.SYSTEM);
+        copier = new ReplicaCopier(config, services, directory, suspects, pins, restoreSource, blockingExecutor);
+        reports = new ReplicaReports(services, suspects);
+        guardedMetadata = new GuardedMetadataService(services, copier);
+        replicator = new FileReplicator(services, directory, copier);
+        maintenance = new Maintenance(config, services, directory, copier, suspects, reports, pins, blockingExecutor);
+        cache = new RemoteFileCache(
+                new FileDownloader(services, directory),
+                opener,
+                blockingExecutor,
+                services.getLocalName(),
+                config.cacheBytes());
+        movedSources = new MovedSources(config.importDirectory(), services);
+        importServer = new ImportServer(
+                config.importDirectory(),
+                Files.createDirectories(config.dataDirectory().resolve("source-checksums")),
+                services,
+                directory,
+                copier,
+                movedSources,
+                fileExecutor);
+    }
+
+    /** Waits for no other node. */
+    public static StorageService start(
+            StorageConfig config,
+            RpcTransport transport,
+            MembershipService membership,
+            MetadataService metadata,
+            List<NodeAddress> catalogAddresses)
+            throws IOException {
+        StorageService service = new StorageService(
+                config,
+                new ClusterServices(transport, membership, metadata),
+                new RestoreSource(transport, catalogAddresses));
+        service.copier.registerHandler();
+        new ReplicaServer(service.directory, service.suspects::addFile)
+                .registerHandlers(transport, service.blockingExecutor);
+        new BackupServer(service.directory, service.suspects).registerHandler(transport, service.blockingExecutor);
+        service.registrations.addAll(service.reports.start());
+        service.maintenance.start(service.guardedMetadata);
+        service.maintenance.startPolling("cleanup of moved sources", service.movedSources::finishClosedWrites);
+        service.importServer.registerHandlers(service.blockingExecutor);
+        return service;
+    }
+
+    /** Returns the heap bytes of the cached footers and checksums. */
+    public long getCachedMetadataBytes() {
+        return opener.getCachedBytes() + importServer.getCachedBytes();
+    }
+
+    public void startCompaction(SortingWriter sortingWriter) {
+        maintenance.startCompaction(this, guardedMetadata, sortingWriter);
+    }
+
+    /** Returns the metadata service through which sessions must commit, so that their replicas are confirmed. */
+    public MetadataService getGuardedMetadata() {
+        return guardedMetadata;
+    }
+
+    @Override
+    public boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
+        return reports.isReplicaConfirmed(worker, file.fileId());
+    }
+
+    @Override
+    public Path getLocalPath(long fileId) {
+        return directory.getPath(fileId);
+    }
+
+    @Override
+    public OpenFile openLocalFile(DataFile file) {
+        return opener.openFile(getLocalPath(file.fileId()), FileIdentity.of(file), error -> reportFailure(file, error));
+    }
+
+    @Override
+    public CompletableFuture<OpenFile> openNonblocking(DataFile file) {
+        return opener.openNonblocking(
+                getLocalPath(file.fileId()), FileIdentity.of(file), error -> reportFailure(file, error));
+    }
+
+    private ReplicaFailureException reportFailure(DataFile file, IOException error) {
+        suspects.addFile(file.fileId());
+        return new ReplicaFailureException(services.getLocalName(), file.fileId(), error);
+    }
+
+    @Override
+    public CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames) {
+        return cache.openFile(FileIdentity.of(file), workerNames);
+    }
+
+    @Override
+    public void prefetchFile(DataFile file, List<String> workerNames) {
+        cache.prefetchFile(FileIdentity.of(file), workerNames);
+    }
+
+    @Override
+    public Path createTemporaryPath() {
+        return directory.createTemporaryPath();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content) {
+        FileIdentity file = new FileIdentity(fileId, content.sizeBytes(), content.checksum());
+        return CompletableFuture.supplyAsync(() -> replicator.storeFile(file, temporaryPath), blockingExecutor);
+    }
+
+    @Override
+    public CompletableFuture<ImportResult> importFiles(
+            TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
+        CompletableFuture<ImportResult> result = new CompletableFuture<>();
+        Future<?> task = blockingExecutor.submit(() -> result.completeAsync(
+                () -> new TableImport(services, replicator, table, writeId, parser).importFiles(options),
+                Runnable::run));
+        result.exceptionally(_ -> {
+            task.cancel(result.isCancelled());
+            return null;
+        });
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<TreeDescription> describeTree(ImportOptions options) {
+        return CompletableFuture.supplyAsync(() -> TreeListing.describeTree(services, options), blockingExecutor);
+    }
+
+    @Override
+    public Executor getFileExecutor() {
+        return fileExecutor;
+    }
+
+    public StorageStatistics getStatistics() {
+        return maintenance.getStatistics();
+    }
+
+    @Override
+    public void close() {
+        registrations.forEach(Registration::close);
+        blockingExecutor.shutdownNow();
+        fileExecutor.shutdownNow();
+    }
+}

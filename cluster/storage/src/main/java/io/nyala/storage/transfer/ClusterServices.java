@@ -1,0 +1,89 @@
+package io.nyala.storage.transfer;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.RpcTransport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster as the parts of the store see it. */
+public record ClusterServices(RpcTransport transport, MembershipService membership, MetadataService metadata) {
+    public static final int READ_MESSAGE = 70;
+    public static final int COPY_MESSAGE = 71;
+    public static final int LIST_IMPORT_MESSAGE = 72;
+    public static final int LINK_IMPORT_MESSAGE = 73;
+
+    /** One-way: the file of the enclosed ReadRequest failed verification after a download. */
+    public static final int SUSPECT_MESSAGE = 74;
+
+    /** Asks the receiver to send REPORT_MESSAGE on the same connection, now and after each change. */
+    public static final int SUBSCRIBE_MESSAGE = 75;
+
+    public static final int REPORT_MESSAGE = 76;
+    public static final int TAKE_SOURCES_MESSAGE = 77;
+    public static final int BACKUP_MESSAGE = 78;
+
+    /** To a catalog replica. */
+    public static final int RESTORE_SOURCE_MESSAGE = 79;
+
+    public static final int BOUNDS_MESSAGE = 89;
+
+    public String getLocalName() {
+        return transport.getLocalIdentity().name();
+    }
+
+    /** Returns the tables whose background work is this worker's. Each belongs to one running worker, chosen by its id. */
+    public List<TableMetadata> listMaintainedTables() {
+        List<WorkerInfo> workers = membership.getView().getAvailableWorkers();
+        return metadata.getSnapshot()
+                .getTables()
+                .filter(table -> !workers.isEmpty()
+                        && workers.get(table.getId() % workers.size()).name().equals(getLocalName()))
+                .toList();
+    }
+
+    public ReplicaPlacement createPlacement() {
+        return new ReplicaPlacement(membership.getView(), metadata.getSnapshot());
+    }
+
+    /** Blocks until this worker has every acknowledged commit, however long that takes. */
+    public MetadataSnapshot awaitCurrentSnapshot() {
+        while (true) {
+            try {
+                return Futures.awaitResult(metadata.getFencedSnapshot(0, false));
+            } catch (NyalaException e) {
+                Throttle.sleepFor(Duration.ofMillis(250));
+            }
+        }
+    }
+
+    public <T> CompletableFuture<T> sendRequest(
+            String workerName, int messageType, MessageLite request, Parser<T> parser, Duration timeout) {
+        try {
+            return getConnection(workerName).request(messageType, request, parser, timeout);
+        } catch (NyalaException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Throws CONNECTION_FAILURE if the worker is unknown or dead. */
+    public Connection getConnection(String workerName) {
+        WorkerInfo worker = membership.getView().findWorker(workerName);
+        if (worker == null || worker.state() == WorkerState.DEAD) {
+            throw new NyalaException(SqlState.CONNECTION_FAILURE, "worker " + workerName + " is not running");
+        }
+        return worker.getConnection(transport, Lane.BULK);
+    }
+}

@@ -1,0 +1,25 @@
+package io.nyala.parquet.footer;
+
+/** How a column's physical values differ from the vector encoding of its SQL type. */
+public enum PhysicalFormat {
+    /** No conversion is needed. */
+    NATIVE,
+    UNSIGNED_32,
+    UNSIGNED_64,
+    MILLISECONDS,
+    NANOSECONDS,
+    /** Nanoseconds of the day in 8 bytes, then the Julian day in 4. */
+    INT96_TIMESTAMP,
+    /** A big-endian unscaled value in two's complement. */
+    BINARY_DECIMAL,
+    FLOAT_16,
+    UUID,
+    /** Months, days and milliseconds, each in 4 bytes. */
+    INTERVAL_12,
+    /** See FormatExtensions. */
+    INTERVAL_16,
+    /** See FormatExtensions. */
+    NUMERIC_TEXT,
+    /** The UNKNOWN logical type: every value is NULL, so the column fits any SQL type. */
+    ALWAYS_NULL
+}

@@ -1,4 +1,0 @@
-package io.nyala.analyzer;
-
-/** The column of a table or view that a name refers to, directly or through subqueries that pass it on unchanged. */
-record ColumnOrigin(int relationId, int columnId) {}

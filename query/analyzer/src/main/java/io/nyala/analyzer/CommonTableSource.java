@@ -1,7 +1,0 @@
-package io.nyala.analyzer;
-
-/** A WITH query as the Scope that declares it sees it. */
-interface CommonTableSource {
-    /** Returns the plan of one reference to the query, with new column ids. */
-    QueryPlan planReference();
-}

@@ -1,8 +1,0 @@
-package io.nyala.analyzer;
-
-import io.nyala.parser.ast.Query;
-
-/** Analyzes a query inside an expression. Names that the query does not declare are resolved in outerScope. */
-interface SubqueryAnalyzer {
-    QueryPlan analyzeQuery(Scope outerScope, Query query);
-}

@@ -1,0 +1,11 @@
+package io.nyala.analyzer.context;
+
+/** Applies the revocations that are newer than the snapshot of an analysis. */
+@FunctionalInterface
+public interface RevocationCheck {
+    /** For an analysis on the latest snapshot. */
+    RevocationCheck NONE = (_, _) -> true;
+
+    /** Returns false if roleId could read relationId in the snapshot of the analysis, and may have lost that right since. */
+    boolean isReadable(int roleId, int relationId);
+}

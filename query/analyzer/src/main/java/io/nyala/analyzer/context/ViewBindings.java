@@ -1,0 +1,103 @@
+package io.nyala.analyzer.context;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewDefinition.Dependency;
+import io.nyala.metadata.relation.ViewMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the names and literals in a view's text meant when the view was defined. The text is analyzed against these
+ * bindings instead of the current catalog and session, so neither a rename nor a reader's setting changes its meaning.
+ *
+ * @param literalValues the value of each string literal whose input function reads the session
+ */
+public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object> literalValues) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** A table or view, and those of its columns that the text uses, under the names that the text knows. */
+    public record BoundRelation(int relationId, String schemaName, String name, Map<Integer, String> columnNamesById) {}
+
+    /** A string literal, with the OID of the type that it is read as. */
+    public record TypedText(String text, int typeOid) {}
+
+    /** Binds dependencies to the names that they have in snapshot. */
+    public static ViewBindings create(
+            MetadataSnapshot snapshot, List<Dependency> dependencies, Map<TypedText, Object> literalValues) {
+        List<BoundRelation> relations = new ArrayList<>();
+        for (Dependency dependency : dependencies) {
+            Relation relation = snapshot.findRelation(dependency.relationId()).orElseThrow();
+            Map<Integer, String> columnNames = new TreeMap<>();
+            for (Column column : relation.getColumns()) {
+                if (dependency.columnIds().contains(column.id())) {
+                    columnNames.put(column.id(), column.name());
+                }
+            }
+            relations.add(new BoundRelation(
+                    relation.getId(), snapshot.getSchemaName(relation), relation.getName(), columnNames));
+        }
+        return new ViewBindings(relations, literalValues);
+    }
+
+    /** A view stored without bindings blocks the renaming of its dependencies, so their current names are its own. */
+    public static ViewBindings readBindings(MetadataSnapshot snapshot, ViewMetadata view) {
+        ViewDefinition definition = view.getDefinition();
+        if (!view.hasBindings()) {
+            return create(snapshot, definition.dependencies(), Map.of());
+        }
+        BinaryReader reader = new BinaryReader(view.getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY));
+        int version = reader.readInt();
+        if (version != FORMAT_VERSION) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "view \"%s\" has format version %d, and this release reads version %d"
+                            .formatted(view.getName(), version, FORMAT_VERSION));
+        }
+        return new ViewBindings(
+                reader.readList(() -> new BoundRelation(
+                        reader.readInt(),
+                        reader.readString(),
+                        reader.readString(),
+                        reader.readMap(reader::readInt, reader::readString))),
+                reader.readMap(
+                        () -> new TypedText(reader.readString(), reader.readInt()),
+                        () -> requireNonNull(reader.readValue())));
+    }
+
+    public ByteString toBytes() {
+        BinaryWriter writer = new BinaryWriter().writeFields(FORMAT_VERSION, relations.size());
+        for (BoundRelation relation : relations) {
+            writer.writeFields(relation.relationId, relation.schemaName, relation.name, relation.columnNamesById);
+        }
+        writer.writeFields(literalValues.size());
+        literalValues.forEach((literal, value) ->
+                writer.writeFields(literal.text, literal.typeOid).writeValue(value));
+        return writer.toBytes();
+    }
+
+    public @Nullable BoundRelation findRelation(String schemaName, String name) {
+        for (BoundRelation relation : relations) {
+            if (relation.name.equals(name)
+                    && relation.schemaName.equals(
+                            Schema.isTemporaryName(schemaName) ? Schema.TEMPORARY.name() : schemaName)) {
+                return relation;
+            }
+        }
+        return null;
+    }
+}

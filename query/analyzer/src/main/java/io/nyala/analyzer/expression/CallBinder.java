@@ -1,0 +1,192 @@
+package io.nyala.analyzer.expression;
+
+import static io.nyala.analyzer.expression.ExpressionBinder.bindCondition;
+import static io.nyala.analyzer.expression.ExpressionBinder.bindExpression;
+import static io.nyala.analyzer.expression.ExpressionBinder.bindExpressions;
+
+import io.nyala.analyzer.scope.DeferredExpression;
+import io.nyala.analyzer.scope.Placeholders;
+import io.nyala.analyzer.scope.Scope;
+import io.nyala.analyzer.scope.SelectCalls.SortExpression;
+import io.nyala.analyzer.scope.TypeResolver;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.FunctionKind;
+import io.nyala.function.SetFunction;
+import io.nyala.function.cast.TypeCoercion;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.parser.ast.SortItem;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.CallOptions;
+import io.nyala.parser.ast.SqlExpression.FunctionCall;
+import io.nyala.parser.ast.TypeName;
+import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Binds function calls. Aggregates go to AggregateBinder, and window calls to WindowBinder. */
+public final class CallBinder {
+    private static final List<String> MAKE_INTERVAL_PARAMETERS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
+    private static final Set<String> NULL_IGNORING_FUNCTIONS =
+            Set.of("lag", "lead", "first_value", "last_value", "nth_value");
+
+    private CallBinder() {}
+
+    static Expression bindCall(Scope scope, FunctionCall call) {
+        String name = call.name();
+        if (name.equals("grouping")) {
+            return AggregateBinder.bindGrouping(scope, call);
+        }
+        List<Expression> arguments = bindArguments(scope, call);
+        FunctionKind kind = FunctionRegistry.findKind(name).orElse(null);
+        if (kind == null) {
+            return arguments.size() == 1 && TypeResolver.isTypeName(name) && !hasAggregateClauses(call.options())
+                    ? TypeCoercion.buildExplicitCast(
+                            arguments.getFirst(), TypeResolver.resolveType(new TypeName(name, call.position())))
+                    : FunctionRegistry.resolveCall(name, arguments);
+        }
+        checkCallSyntax(call, kind);
+        if (call.options().window() != null) {
+            return WindowBinder.bindWindowCall(
+                    scope, call, arguments, call.options().window());
+        }
+        return switch (kind) {
+            case SCALAR -> bindScalar(scope, name, arguments);
+            case SET_RETURNING -> bindSetFunction(scope, name, arguments);
+            case AGGREGATE, ORDERED_SET_AGGREGATE, WINDOW -> AggregateBinder.bindAggregate(scope, call, arguments);
+        };
+    }
+
+    /** make_interval is the only function with parameter names. */
+    public static List<Expression> bindArguments(Scope scope, FunctionCall call) {
+        List<Expression> arguments = bindExpressions(scope, call.arguments());
+        List<String> names = call.options().argumentNames();
+        if (names.isEmpty()) {
+            return arguments;
+        } else if (!call.name().equals("make_interval")) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "named arguments are not supported for function " + call.name());
+        }
+        int positionalCount = arguments.size() - names.size();
+        List<Expression> ordered = new ArrayList<>(arguments.subList(0, positionalCount));
+        while (ordered.size() < MAKE_INTERVAL_PARAMETERS.size()) {
+            ordered.add(new Literal(0L, DataType.INTEGER));
+        }
+        for (int index = 0; index < names.size(); index++) {
+            String name = names.get(index);
+            int parameterIndex = MAKE_INTERVAL_PARAMETERS.indexOf(name);
+            if (parameterIndex < positionalCount || names.indexOf(name) != index) {
+                throw new NyalaException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        "argument \"" + name + "\" of make_interval is unknown or repeated");
+            }
+            ordered.set(parameterIndex, arguments.get(positionalCount + index));
+        }
+        return ordered;
+    }
+
+    static boolean hasAggregateClauses(CallOptions options) {
+        return options.isStar()
+                || options.isDistinct()
+                || options.ignoresNulls()
+                || !options.orderBy().isEmpty()
+                || options.filter() != null
+                || options.window() != null;
+    }
+
+    public static void checkCallSyntax(FunctionCall call, FunctionKind kind) {
+        CallOptions options = call.options();
+        boolean hasWindow = options.window() != null;
+        String problem = switch (kind) {
+            case SCALAR, SET_RETURNING ->
+                hasAggregateClauses(options) ? "is not an aggregate or window function" : null;
+            case ORDERED_SET_AGGREGATE -> options.isWithinGroup() ? null : "requires WITHIN GROUP";
+            case WINDOW -> hasWindow || options.isWithinGroup() ? null : "requires an OVER clause";
+            case AGGREGATE -> {
+                if (options.isWithinGroup()) {
+                    yield "is not an ordered-set aggregate, so it cannot have WITHIN GROUP";
+                }
+                yield call.arguments().isEmpty() && !options.isStar() ? "needs an argument or an asterisk" : null;
+            }
+        };
+        if (problem == null && options.ignoresNulls() && !NULL_IGNORING_FUNCTIONS.contains(call.name())) {
+            problem = "does not accept IGNORE NULLS";
+        }
+        if (problem != null) {
+            throw new NyalaException(SqlState.WRONG_OBJECT_TYPE, "function " + call.name() + " " + problem);
+        }
+    }
+
+    private static Expression bindScalar(Scope scope, String name, List<Expression> arguments) {
+        if (name.equals("coalesce") || name.equals("ifnull") || name.equals("if")) {
+            ExpressionBinder.rejectSetFunctions(scope, arguments, name.toUpperCase(Locale.ROOT));
+        } else if (name.equals("nullif") && !arguments.isEmpty()) {
+            arguments.set(0, ExpressionBinder.shareOperand(scope, arguments.getFirst()));
+        }
+        return FunctionRegistry.resolveCall(name, arguments);
+    }
+
+    /** Returns a call whose output columns have the function's default names. */
+    public static SetCall resolveSetCall(Scope scope, String name, List<Expression> arguments) {
+        Call call = inferParameterTypes(scope, FunctionRegistry.resolveSetFunction(name, arguments));
+        SetFunction function = FunctionRegistry.getSetFunction(
+                call.name(), call.arguments().stream().map(Expression::type).toList());
+        List<Column> outputs = new ArrayList<>();
+        for (String outputName : function.getOutputNames()) {
+            outputs.add(
+                    scope.allocateColumn(outputName, function.getOutputTypes().get(outputs.size())));
+        }
+        return new SetCall(call.name(), call.arguments(), outputs);
+    }
+
+    private static Expression bindSetFunction(Scope scope, String name, List<Expression> arguments) {
+        scope.clause().checkSetFunctionAllowed();
+        SetCall call = resolveSetCall(scope, name, arguments);
+        Placeholders placeholders = scope.state().getPlaceholders();
+        placeholders.addPending(
+                new DeferredExpression.SetFunctionCall(call.name(), call.arguments(), call.outputs()),
+                scope.calls(),
+                List.of(
+                        name,
+                        call.arguments().stream()
+                                .map(placeholders::getCanonicalForm)
+                                .toList()));
+        return call.outputs().size() == 1
+                ? call.outputs().getFirst()
+                : FunctionRegistry.buildNamedRow(
+                        call.outputs().stream().map(Column::name).toList(), List.copyOf(call.outputs()));
+    }
+
+    static @Nullable Expression bindFilter(Scope scope, CallOptions options) {
+        return options.filter() == null ? null : bindCondition(scope, options.filter(), "FILTER");
+    }
+
+    static List<SortExpression> bindSortItems(Scope scope, List<SortItem> items) {
+        List<SortExpression> keys = new ArrayList<>();
+        for (SortItem item : items) {
+            keys.add(new SortExpression(bindKey(scope, item.expression()), item.isDescending(), item.isNullsFirst()));
+        }
+        return keys;
+    }
+
+    /** Binds an expression by which rows are sorted or partitioned. */
+    public static Expression bindKey(Scope scope, SqlExpression syntax) {
+        Expression key = scope.resolveUnknown(bindExpression(scope, syntax));
+        TypeResolver.checkComparable(key);
+        return key;
+    }
+
+    static Call inferParameterTypes(Scope scope, Call call) {
+        return (Call) scope.state().getParameters().inferTypes(call);
+    }
+}

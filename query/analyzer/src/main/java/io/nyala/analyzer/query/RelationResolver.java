@@ -1,0 +1,301 @@
+package io.nyala.analyzer.query;
+
+import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.AnalyzerLimits;
+import io.nyala.analyzer.context.ViewBindings.BoundRelation;
+import io.nyala.analyzer.expression.AsOfBinder;
+import io.nyala.analyzer.scope.ColumnOrigin;
+import io.nyala.analyzer.scope.CommonTableSource;
+import io.nyala.analyzer.scope.Errors;
+import io.nyala.analyzer.scope.FromItem;
+import io.nyala.analyzer.scope.Namespace;
+import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.analyzer.scope.QueryPlan;
+import io.nyala.analyzer.scope.RelationNames;
+import io.nyala.analyzer.scope.Scope;
+import io.nyala.analyzer.scope.SourceMap;
+import io.nyala.analyzer.scope.ViewExpansion;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ScanTableIds;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.parser.SqlParser;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.TableReference;
+import io.nyala.parser.ast.TableReference.NamedRelation;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SecurityBarrier;
+import io.nyala.plan.PlanNode.VirtualScan;
+import io.nyala.plan.VirtualTable;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves a name in FROM to a WITH query, a table, a view or a virtual table, and checks the privilege to read it.
+ *
+ * <p>A view's text is analyzed at each use, against its ViewBindings. It sees only the relations and columns that it
+ * used when it was created, under the names that they had then.
+ */
+public final class RelationResolver {
+
+    private final Scope scope;
+    private final AnalysisContext context;
+    private final MetadataSnapshot snapshot;
+    private final @Nullable ViewExpansion view;
+    private final NamedRelation syntax;
+    /** The role whose privileges apply: the user's, or inside a view its owner's. */
+    private final int roleId;
+
+    private RelationResolver(Scope scope, NamedRelation syntax) {
+        this.syntax = syntax;
+        this.scope = scope;
+        this.context = scope.state().getContext();
+        this.snapshot = context.snapshot();
+        this.view = scope.views().isEmpty() ? null : scope.views().getLast();
+        this.roleId = view != null ? view.getView().getOwnerId() : getUserId();
+    }
+
+    static FromItem resolveRelation(Scope scope, NamedRelation syntax) {
+        QualifiedName name = syntax.name();
+        CommonTableSource commonTable = name.getQualifier() == null ? scope.findCommonTable(name.getName()) : null;
+        if (syntax.asOf() != null) {
+            return new RelationResolver(scope, syntax).resolveVersion(syntax.asOf(), commonTable != null);
+        } else if (commonTable == null) {
+            return new RelationResolver(scope, syntax).resolveStoredName(name);
+        }
+        QueryPlan plan = commonTable.planReference();
+        return new FromItem(plan.root(), Namespace.ofItem(name.getName(), null, plan.getFields()));
+    }
+
+    public static void checkReadable(Scope scope, NamedRelation syntax, Relation relation) {
+        new RelationResolver(scope, syntax).checkReadable(relation);
+    }
+
+    /** The name and the privileges are those of the statement's snapshot. */
+    private FromItem resolveVersion(TableReference.AsOf asOf, boolean isCommonTable) {
+        Relation relation = isCommonTable
+                ? null
+                : resolveStoredName(syntax.name()).namespace().fields().stream()
+                        .findFirst()
+                        .map(Field::origin)
+                        .flatMap(origin -> snapshot.findRelation(origin.relationId()))
+                        .orElse(null);
+        if (!(relation instanceof TableMetadata) || relation.isTemporary()) {
+            throw AsOfBinder.createUnsupportedError("for \"" + syntax.name() + "\", which is not a permanent table");
+        }
+        long version = AsOfBinder.bindVersion(scope, asOf);
+        TableMetadata table = snapshot.getHistory().getTable(relation.getId(), version);
+        return nameColumns(
+                planTable(table, ScanTableIds.createId(snapshot, table.getId(), version)),
+                table,
+                snapshot.getSchemaName(table),
+                null);
+    }
+
+    private FromItem resolveStoredName(QualifiedName name) {
+        checkDatabaseName(name);
+        List<String> schemaNames = name.getQualifier() != null ? List.of(name.getQualifier()) : getSearchPath();
+        for (String schemaName : schemaNames) {
+            VirtualTable virtualTable = context.virtualTables().findTable(schemaName, name.getName());
+            if (virtualTable != null) {
+                return planVirtualTable(virtualTable, schemaName, name.getName());
+            }
+            BoundRelation bound = view == null ? null : view.getBindings().findRelation(schemaName, name.getName());
+            Relation relation = view == null
+                    ? findStoredRelation(schemaName, name)
+                    : bound == null
+                            ? null
+                            : snapshot.findRelation(bound.relationId()).orElse(null);
+            if (relation != null) {
+                return planRelation(relation, schemaName, bound);
+            }
+        }
+        throw RelationNames.createUndefinedError(name).withHint(suggestRelation(name.getName(), schemaNames));
+    }
+
+    private @Nullable Relation findStoredRelation(String schemaName, QualifiedName name) {
+        Schema schema = snapshot.findSchema(schemaName).orElse(null);
+        if (schema != null && canUseSchema(schema)) {
+            return snapshot.findRelation(schema.id(), name.getName()).orElse(null);
+        } else if (schema != null && name.getQualifier() != null) {
+            throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schemaName);
+        }
+        return null;
+    }
+
+    private int getUserId() {
+        return snapshot.findRole(context.userName()).map(Role::id).orElse(Role.PUBLIC_ID);
+    }
+
+    private void checkDatabaseName(QualifiedName name) {
+        if (name.parts().size() == 3
+                && view == null
+                && !name.parts()
+                        .getFirst()
+                        .equals(context.evaluationContext()
+                                .sessionFunctions()
+                                .invokeFunction("current_database", List.of()))) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "cross-database references are not implemented: \"" + name + "\"");
+        }
+    }
+
+    private List<String> getSearchPath() {
+        return RelationNames.addCatalogSchema(
+                view == null
+                        ? context.searchPath()
+                        : view.getView().getDefinition().searchPath());
+    }
+
+    private boolean canUseSchema(Schema schema) {
+        return !scope.state().checksPrivileges() || snapshot.hasPrivilege(roleId, schema.id(), Privilege.USAGE);
+    }
+
+    private @Nullable String suggestRelation(String name, List<String> schemaNames) {
+        Set<Integer> schemaIds = schemaNames.stream()
+                .flatMap(schemaName -> snapshot.findSchema(schemaName).stream())
+                .filter(this::canUseSchema)
+                .map(Schema::id)
+                .collect(Collectors.toSet());
+        List<String> names = snapshot.getRelations().stream()
+                .filter(relation -> schemaIds.contains(relation.getSchemaId()))
+                .map(Relation::getName)
+                .toList();
+        return Errors.suggestName("table", name, names);
+    }
+
+    private FromItem planVirtualTable(VirtualTable table, String schemaName, String name) {
+        List<Column> columns = new ArrayList<>();
+        for (String columnName : table.getColumnNames()) {
+            columns.add(scope.allocateColumn(columnName, table.getColumnTypes().get(columns.size())));
+        }
+        PlanNode scan = new VirtualScan(
+                table, columns, IntStream.range(0, columns.size()).boxed().toList(), Literal.TRUE);
+        List<Field> fields = QueryPlan.ofColumns(scan, columns).getFields().stream()
+                .map(field -> new Field(
+                        field.name(),
+                        field.value(),
+                        field.origin(),
+                        field.name().equals(VirtualTable.TABLE_OID_COLUMN)))
+                .toList();
+        return new FromItem(scan, Namespace.ofItem(name, schemaName, fields, Namespace.removeHidden(fields)));
+    }
+
+    /** @param bound null unless the name is in the text of a view */
+    private FromItem planRelation(Relation relation, String schemaName, @Nullable BoundRelation bound) {
+        if (scope.state().checksPrivileges()) {
+            checkReadable(relation);
+        }
+        if (view == null) {
+            scope.state().recordRelationUse(relation.getId());
+        }
+        PlanNode plan = switch (relation) {
+            case TableMetadata table -> planTable(table, table.getId());
+            case ViewMetadata nestedView ->
+                needsBarrier(nestedView)
+                        ? new SecurityBarrier(planView(nestedView), nestedView.getName())
+                        : planView(nestedView);
+        };
+        return nameColumns(plan, relation, schemaName, bound);
+    }
+
+    private FromItem nameColumns(PlanNode plan, Relation relation, String schemaName, @Nullable BoundRelation bound) {
+        List<Field> rowFields = new ArrayList<>();
+        for (Column output : plan.getOutputColumns()) {
+            var column = relation.getColumns().get(rowFields.size());
+            rowFields.add(new Field(column.name(), output, new ColumnOrigin(relation.getId(), column.id())));
+        }
+        List<Field> fields = view == null || bound == null ? rowFields : view.bindRelationFields(bound, rowFields);
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null) {
+            sourceMap.relations.add(new SourceMap.RelationUse(syntax, relation, fields));
+        }
+        return new FromItem(plan, Namespace.ofItem(syntax.name().getName(), schemaName, fields, rowFields));
+    }
+
+    private void checkReadable(Relation relation) {
+        if (!snapshot.hasPrivilege(roleId, relation.getId(), Privilege.SELECT)) {
+            throw new NyalaException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied for " + (relation instanceof ViewMetadata ? "view " : "table ")
+                            + relation.getName());
+        }
+        if (!context.revocationCheck().isReadable(roleId, relation.getId())) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: relation \"" + relation.getName()
+                            + "\" was dropped, or the privilege to read it was revoked, concurrently");
+        }
+    }
+
+    /** Whether the user, or the owner of an enclosing view, could not read the relations of nestedView directly. */
+    private boolean needsBarrier(ViewMetadata nestedView) {
+        if (!scope.state().checksPrivileges()) {
+            return false;
+        }
+        List<Integer> readerIds = new ArrayList<>(List.of(getUserId()));
+        scope.views().forEach(enclosing -> readerIds.add(enclosing.getView().getOwnerId()));
+        return nestedView.getDefinition().dependencies().stream()
+                .flatMap(dependency -> snapshot.findRelation(dependency.relationId()).stream())
+                .anyMatch(relation -> readerIds.stream().anyMatch(readerId -> !canReadDirectly(readerId, relation)));
+    }
+
+    private boolean canReadDirectly(int readerId, Relation relation) {
+        return snapshot.hasPrivilege(readerId, relation.getId(), Privilege.SELECT)
+                && snapshot.hasPrivilege(readerId, relation.getSchemaId(), Privilege.USAGE)
+                && context.revocationCheck().isReadable(readerId, relation.getId());
+    }
+
+    private PlanNode planTable(TableMetadata table, long scanTableId) {
+        scope.state().recordTableRead(scanTableId);
+        return TableScans.createScan(table, scanTableId, context.columnAllocator());
+    }
+
+    private PlanNode planView(ViewMetadata nestedView) {
+        if (scope.views().stream().anyMatch(enclosing -> enclosing.getView().getId() == nestedView.getId())
+                || scope.views().size() >= AnalyzerLimits.MAX_VIEW_DEPTH) {
+            throw new NyalaException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "view \"" + nestedView.getName() + "\" refers to itself or is nested more than "
+                            + AnalyzerLimits.MAX_VIEW_DEPTH + " levels deep");
+        }
+        List<ViewExpansion> views = new ArrayList<>(scope.views());
+        views.add(new ViewExpansion(nestedView, context));
+        Scope viewScope = Scope.createRoot(scope.state(), views);
+        try {
+            QueryPlan plan = QueryAnalyzer.analyzeQuery(
+                    viewScope, SqlParser.parseQuery(nestedView.getDefinition().sqlText()));
+            List<DataType> types = new ArrayList<>();
+            for (var column : nestedView.getColumns()) {
+                // The type of a table's whole row follows the table.
+                types.add(
+                        containsRecord(column.type())
+                                ? plan.getColumns().get(types.size()).type()
+                                : column.type());
+            }
+            return views.getLast().getLiteralBinder().bindPlan(QueryAnalyzer.coerceOutputs(viewScope, plan, types));
+        } catch (NyalaException exception) {
+            // Drops the position, which refers to the view's text.
+            throw new NyalaException(exception.getSqlState(), exception.getMessage(), exception)
+                    .withHint(exception.getHint());
+        }
+    }
+
+    private static boolean containsRecord(DataType type) {
+        return type.kind() == TypeKind.RECORD || type.children().stream().anyMatch(RelationResolver::containsRecord);
+    }
+}

@@ -1,0 +1,138 @@
+package io.nyala.analyzer.scope;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.analyzer.context.ViewBindings.TypedText;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
+import io.nyala.function.evaluator.ConstantFolder;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Cast;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.function.text.SqlQuoting;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.parser.SqlParser;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.plan.ExpressionRewrites;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.codec.ValueCodec;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+import java.time.ZoneOffset;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the casts of string literals that would otherwise be evaluated in the executing session. Those are the
+ * literals of timestamptz and of the OID alias types, and the words for the current time, such as 'today'.
+ */
+public final class LiteralBinder {
+    /** For a statement that is defined and executed in the same session state. */
+    public static final LiteralBinder NONE = new LiteralBinder(_ -> null);
+
+    private final Function<Cast, @Nullable Object> valueFinder;
+
+    /** @param valueFinder returns the value of a cast of a string literal, or null to keep the cast */
+    private LiteralBinder(Function<Cast, @Nullable Object> valueFinder) {
+        this.valueFinder = valueFinder;
+    }
+
+    /** Evaluates literals in context, and adds them to values. */
+    public static LiteralBinder createRecording(EvaluationContext context, Map<TypedText, Object> values) {
+        return new LiteralBinder(cast -> values.computeIfAbsent(getTypedText(cast), _ -> evaluateCast(cast, context)));
+    }
+
+    /**
+     * Evaluates literals in the context of PREPARE. Object names stay unbound, because PostgreSQL resolves them again
+     * after a change of the object.
+     */
+    public static LiteralBinder createForPreparedStatement(EvaluationContext preparationContext) {
+        return new LiteralBinder(cast -> FunctionRegistry.requiresCoordinator(cast)
+                ? null
+                : ConstantFolder.evaluateConstant(cast, preparationContext));
+    }
+
+    /** Uses the values in bindings. A view that was stored without them is read in UTC and under its search path. */
+    static LiteralBinder createForView(ViewMetadata view, ViewBindings bindings, AnalysisContext context) {
+        EvaluationContext reader = context.evaluationContext();
+        SessionFunctions functions = (name, arguments) -> reader.sessionFunctions()
+                .invokeFunction(
+                        name,
+                        name.equals("regclassin")
+                                ? List.of(qualifyName((String) arguments.getFirst(), view, context))
+                                : arguments);
+        EvaluationContext neutralContext = new EvaluationContext(
+                ZoneOffset.UTC, reader.transactionStartMicros(), reader.statementStartMicros(), functions);
+        return new LiteralBinder(cast -> requireNonNullElseGet(
+                bindings.literalValues().get(getTypedText(cast)), () -> evaluateCast(cast, neutralContext)));
+    }
+
+    /** Returns expression as a cast of a string literal, or null if it is not one. */
+    static @Nullable Cast findLiteralCast(Expression expression) {
+        return expression instanceof Cast cast
+                        && cast.operand() instanceof Literal(String _, DataType type)
+                        && type.kind() == TypeKind.UNKNOWN
+                ? cast
+                : null;
+    }
+
+    public Expression bindExpression(Expression expression) {
+        return Expressions.rewriteBottomUp(expression, node -> {
+            Cast cast = findLiteralCast(node);
+            Object value = cast == null ? null : valueFinder.apply(cast);
+            return value == null ? node : new Literal(value, node.type());
+        });
+    }
+
+    public PlanNode bindPlan(PlanNode root) {
+        return this == NONE ? root : bindNode(root, new IdentityHashMap<>());
+    }
+
+    /** @param boundNodes keeps one node object for all references of a WITH query */
+    private PlanNode bindNode(PlanNode node, IdentityHashMap<PlanNode, PlanNode> boundNodes) {
+        PlanNode bound = boundNodes.get(node);
+        if (bound == null) {
+            bound = ExpressionRewrites.rewriteExpressions(
+                    PlanTraversal.rewriteInputs(node, input -> bindNode(input, boundNodes)), this::bindExpression);
+            boundNodes.put(node, bound);
+        }
+        return bound;
+    }
+
+    private static Object evaluateCast(Cast cast, EvaluationContext context) {
+        return requireNonNull(ConstantFolder.evaluateConstant(cast, context));
+    }
+
+    /** Nested types have no OID of their own, so a negative hash of the type stands for it. */
+    private static TypedText getTypedText(Cast cast) {
+        return new TypedText(
+                (String) requireNonNull(((Literal) cast.operand()).value()),
+                cast.type().isNested()
+                        ? ValueCodec.encodeType(cast.type()).hashCode() | Integer.MIN_VALUE
+                        : cast.type().getOid());
+    }
+
+    private static String qualifyName(String text, ViewMetadata view, AnalysisContext context) {
+        QualifiedName name = SqlParser.parseQualifiedName(text);
+        if (name.getQualifier() != null) {
+            return text;
+        }
+        String schemaName = RelationNames.addCatalogSchema(view.getDefinition().searchPath()).stream()
+                .filter(candidate -> context.virtualTables().findTable(candidate, name.getName()) != null
+                        || context.snapshot()
+                                .findRelation(candidate, name.getName())
+                                .isPresent())
+                .findFirst()
+                .orElseThrow(() -> RelationNames.createUndefinedError(name));
+        return SqlQuoting.quoteIdentifier(schemaName) + "." + text;
+    }
+}

@@ -1,0 +1,73 @@
+package io.nyala.analyzer.scope;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that stand for DeferredExpression computations which are not yet part of a plan. */
+public final class Placeholders {
+    private final Map<Column, DeferredExpression> pending = new HashMap<>();
+    /** Maps the outputs of a repeated computation to those of its first occurrence. */
+    private final Map<Column, Column> representatives = new HashMap<>();
+
+    public void addPending(DeferredExpression deferred) {
+        deferred.outputs().forEach(output -> pending.put(output, deferred));
+    }
+
+    /** @param signature equal for computations that are written identically in one SELECT */
+    public void addPending(DeferredExpression deferred, SelectCalls calls, List<?> signature) {
+        addPending(deferred);
+        List<Column> firstOutputs = calls.getFirstOutputs(signature, deferred.outputs());
+        for (int index = 0; firstOutputs != deferred.outputs() && index < firstOutputs.size(); index++) {
+            representatives.put(deferred.outputs().get(index), firstOutputs.get(index));
+        }
+    }
+
+    public void removePending(DeferredExpression deferred) {
+        deferred.outputs().forEach(pending::remove);
+    }
+
+    public boolean hasPending() {
+        return !pending.isEmpty();
+    }
+
+    public @Nullable DeferredExpression findPending(Expression expression) {
+        return expression instanceof Column column ? pending.get(column) : null;
+    }
+
+    /** Returns a form of expression that is equal for expressions that are written identically. */
+    public Expression getCanonicalForm(Expression expression) {
+        return representatives.isEmpty() ? expression : Expressions.replaceColumns(expression, representatives);
+    }
+
+    /** Returns the columns that expressions refer to, including those that their pending computations refer to. */
+    public Set<Column> getReferencedColumns(List<Expression> expressions) {
+        Set<Column> columns = new LinkedHashSet<>();
+        expressions.forEach(expression -> collectColumns(expression, columns));
+        return columns;
+    }
+
+    private void collectColumns(Expression expression, Set<Column> columns) {
+        for (Column column : Expressions.getColumns(expression)) {
+            DeferredExpression deferred = pending.get(column);
+            if (columns.add(column) && deferred != null) {
+                deferred.getOperands().forEach(operand -> collectColumns(operand, columns));
+                if (deferred instanceof DeferredExpression.Subquery subquery) {
+                    columns.addAll(PlanExpressions.getReferencedColumns(subquery.plan()));
+                }
+            }
+        }
+    }
+
+    public boolean containsSetFunction(List<Expression> expressions) {
+        return hasPending()
+                && getReferencedColumns(expressions).stream()
+                        .anyMatch(column -> pending.get(column) instanceof DeferredExpression.SetFunctionCall);
+    }
+}

@@ -1,0 +1,102 @@
+package io.nyala.analyzer.scope;
+
+import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.common.SqlState;
+import io.nyala.function.CoercionContext;
+import io.nyala.function.cast.TypeCoercion;
+import io.nyala.function.evaluator.ConstantFolder;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that are visible at one point of a statement. A lookup that fails continues in parent.
+ *
+ * @param views the views being expanded, outermost first
+ * @param calls collects the aggregate and window calls of the SELECT that owns namespace
+ */
+public record Scope(
+        StatementState state,
+        List<ViewExpansion> views,
+        @Nullable Scope parent,
+        Namespace namespace,
+        Clause clause,
+        SelectCalls calls,
+        Map<String, ? extends CommonTableSource> commonTables) {
+    public static Scope createRoot(StatementState state, List<ViewExpansion> views) {
+        return new Scope(state, views, null, Namespace.EMPTY, Clause.CONSTANT, new SelectCalls(), Map.of());
+    }
+
+    public Scope createChild(Namespace childNamespace, Clause childClause) {
+        return new Scope(state, views, this, childNamespace, childClause, new SelectCalls(), Map.of());
+    }
+
+    public Scope createChild(Map<String, ? extends CommonTableSource> childTables) {
+        return new Scope(state, views, this, Namespace.EMPTY, Clause.FROM, new SelectCalls(), childTables);
+    }
+
+    /** Returns this scope for another clause of the same SELECT. */
+    public Scope withClause(Clause newClause) {
+        return new Scope(state, views, parent, namespace, newClause, calls, commonTables);
+    }
+
+    public @Nullable CommonTableSource findCommonTable(String name) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            CommonTableSource table = scope.commonTables.get(name);
+            if (table != null) {
+                return table;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the source map if the text being analyzed is that of the view being printed. */
+    public @Nullable SourceMap findSourceMap() {
+        return views.size() == 1 ? state.getSourceMap() : null;
+    }
+
+    public boolean hasOuterColumns() {
+        return parent != null && (!parent.namespace.fields().isEmpty() || parent.hasOuterColumns());
+    }
+
+    /** Returns the value of field, and records the dependency on its column. */
+    public Expression useField(Field field) {
+        if (views.isEmpty() && field.origin() != null) {
+            state.recordColumnUse(field.origin());
+        }
+        return field.value();
+    }
+
+    public Column allocateColumn(String name, DataType type) {
+        return state.getContext().columnAllocator().allocateColumn(name, type);
+    }
+
+    /** Coerces expression, and infers the type of any parameter that it coerces. */
+    public Expression coerceExpression(Expression expression, DataType type, CoercionContext context) {
+        return state.getParameters().inferTypes(TypeCoercion.coerceExpression(expression, type, context));
+    }
+
+    /** Evaluates expression, which must use no column. description names it in the error message. */
+    public @Nullable Object evaluateConstant(Expression expression, int position, String description) {
+        if (!Expressions.getColumns(expression).isEmpty()) {
+            throw Errors.createError(
+                    SqlState.INVALID_COLUMN_REFERENCE, position, description + " must not contain variables");
+        }
+        LiteralBinder binder =
+                views.isEmpty() ? state.getLiteralBinder() : views.getLast().getLiteralBinder();
+        return ConstantFolder.evaluateConstant(
+                binder.bindExpression(expression), state.getContext().evaluationContext());
+    }
+
+    /** Gives the type text to an expression that has no type. */
+    public Expression resolveUnknown(Expression expression) {
+        return expression.type().kind() == TypeKind.UNKNOWN
+                ? coerceExpression(expression, DataType.TEXT, CoercionContext.IMPLICIT)
+                : expression;
+    }
+}

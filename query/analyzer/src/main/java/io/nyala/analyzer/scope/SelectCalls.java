@@ -1,0 +1,115 @@
+package io.nyala.analyzer.scope;
+
+import io.nyala.common.WindowFrames.BoundKind;
+import io.nyala.common.WindowFrames.Exclusion;
+import io.nyala.common.WindowFrames.FrameUnit;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.parser.ast.WindowDefinition;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregate, GROUPING and window calls of one SELECT. Expressions refer to each call by its output column. */
+public final class SelectCalls {
+    public record SortExpression(Expression value, boolean isDescending, boolean isNullsFirst) {
+        public SortExpression withValue(Expression newValue) {
+            return new SortExpression(newValue, isDescending, isNullsFirst);
+        }
+    }
+
+    public record PendingAggregate(
+            Call call, @Nullable Expression filter, boolean isDistinct, List<SortExpression> orderBy) {}
+
+    public record PendingGrouping(List<Expression> arguments, int position) {}
+
+    /** @param value as in WindowCall.Bound */
+    public record PendingBound(BoundKind kind, @Nullable Expression value) {}
+
+    public record PendingFrame(
+            FrameUnit unit,
+            PendingBound start,
+            PendingBound end,
+            Exclusion exclusion,
+            @Nullable Expression rangeKey) {}
+
+    public record PendingWindow(
+            Call call,
+            @Nullable Expression filter,
+            boolean ignoresNulls,
+            List<Expression> partitionBy,
+            List<SortExpression> orderBy,
+            PendingFrame frame) {}
+
+    private final Map<Column, PendingAggregate> aggregates = new LinkedHashMap<>();
+    private final Map<Column, Expression> directArguments = new LinkedHashMap<>();
+    private final Map<Column, PendingGrouping> groupings = new HashMap<>();
+    private final Map<Column, PendingWindow> windows = new LinkedHashMap<>();
+    private final Map<String, WindowDefinition> namedWindows = new HashMap<>();
+    private final Map<Object, List<Column>> outputsBySignature = new HashMap<>();
+
+    /** Returns the outputs of the first call with signature, which are outputs if this call is the first. */
+    List<Column> getFirstOutputs(Object signature, List<Column> outputs) {
+        return outputsBySignature.computeIfAbsent(signature, _ -> outputs);
+    }
+
+    /** Returns the result column, which is shared with an equal earlier call. */
+    public Column addAggregate(PendingAggregate aggregate, Column output) {
+        return addCall(aggregates, aggregate, aggregate, output);
+    }
+
+    /** Returns a column that stands for a direct argument of WITHIN GROUP, which is evaluated on the group's keys. */
+    public Column addDirectArgument(Expression argument, Column output) {
+        return addCall(directArguments, argument, List.of("direct", argument), output);
+    }
+
+    public Column addGrouping(PendingGrouping grouping, Column output) {
+        return addCall(groupings, grouping, grouping.arguments(), output);
+    }
+
+    public Column addWindow(PendingWindow window, Column output) {
+        return addCall(windows, window, window, output);
+    }
+
+    private <T> Column addCall(Map<Column, T> calls, T call, Object signature, Column output) {
+        Column firstOutput = getFirstOutputs(signature, List.of(output)).getFirst();
+        calls.putIfAbsent(firstOutput, call);
+        return firstOutput;
+    }
+
+    public Map<Column, PendingAggregate> getAggregates() {
+        return aggregates;
+    }
+
+    public Map<Column, Expression> getDirectArguments() {
+        return directArguments;
+    }
+
+    public Map<Column, PendingGrouping> getGroupings() {
+        return groupings;
+    }
+
+    public Map<Column, PendingWindow> getWindows() {
+        return windows;
+    }
+
+    public Map<String, WindowDefinition> getNamedWindows() {
+        return namedWindows;
+    }
+
+    public boolean hasAggregation() {
+        return !aggregates.isEmpty() || !groupings.isEmpty();
+    }
+
+    public boolean containsAggregate(Set<Column> columns) {
+        return columns.stream().anyMatch(column -> aggregates.containsKey(column) || groupings.containsKey(column));
+    }
+
+    public boolean containsWindow(Set<Column> columns) {
+        return columns.stream().anyMatch(windows::containsKey);
+    }
+}

@@ -1,0 +1,70 @@
+package io.nyala.analyzer.scope;
+
+import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Cast;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.ColumnReference;
+import io.nyala.parser.ast.SqlExpression.Star;
+import io.nyala.parser.ast.TableReference.NamedRelation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What each name and string literal in the text of one view resolved to. ViewPrinter edits the text from it. */
+public final class SourceMap {
+    /** @param fields the columns that the text knows, under the names that it knows */
+    public record RelationUse(NamedRelation syntax, Relation relation, List<Field> fields) {}
+
+    /** @param qualifiers the name of the FROM item of each of fields, or "" if it has none */
+    public record StarUse(List<Field> fields, List<String> qualifiers) {}
+
+    public final List<RelationUse> relations = new ArrayList<>();
+    public final Map<ColumnReference, Field> columns = new HashMap<>();
+    public final Map<Star, StarUse> stars = new HashMap<>();
+
+    /** The cast of each string literal that LiteralBinder binds, by the literal's position. */
+    public final Map<Integer, Cast> literalCasts = new HashMap<>();
+
+    private final IdentityHashMap<Expression, Integer> literalPositions = new IdentityHashMap<>();
+    private final Set<Expression> visitedExpressions = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    public void recordExpression(SqlExpression syntax, Expression value) {
+        if (syntax instanceof SqlExpression.Constant) {
+            literalPositions.put(value, syntax.position());
+        }
+        findLiteralCasts(value);
+    }
+
+    public void findLiteralCasts(Expression expression) {
+        if (visitedExpressions.add(expression)) {
+            Cast cast = LiteralBinder.findLiteralCast(expression);
+            Integer position = cast == null ? null : literalPositions.get(cast.operand());
+            if (cast != null && position != null) {
+                literalCasts.put(position, cast);
+            }
+            expression.getChildren().forEach(this::findLiteralCasts);
+        }
+    }
+
+    public void recordStar(Star star, List<Field> fields, Namespace namespace) {
+        List<String> qualifiers = new ArrayList<>();
+        for (Field field : fields) {
+            qualifiers.add(
+                    !star.qualifier().isEmpty()
+                            ? star.qualifier().getLast()
+                            : namespace.items().stream()
+                                    .filter(item -> namespace.items().size() > 1
+                                            && item.fields().contains(field))
+                                    .map(Namespace.NamedItem::name)
+                                    .findFirst()
+                                    .orElse(""));
+        }
+        stars.put(star, new StarUse(fields, qualifiers));
+    }
+}

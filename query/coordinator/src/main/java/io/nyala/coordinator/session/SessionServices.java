@@ -1,0 +1,22 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.health.MembershipService;
+import io.nyala.metadata.MetadataService;
+import io.nyala.runtime.admission.WorkerMemory;
+import io.nyala.runtime.attempt.QueryRunner;
+import io.nyala.runtime.history.QueryHistory;
+import io.nyala.storage.FileStore;
+
+/**
+ * The parts of a worker that its sessions share.
+ *
+ * @param queryMemoryBytes the memory that one query may use on one worker
+ */
+public record SessionServices(
+        MetadataService metadata,
+        MembershipService membership,
+        FileStore fileStore,
+        QueryRunner runner,
+        QueryHistory history,
+        WorkerMemory memory,
+        long queryMemoryBytes) {}

@@ -1,0 +1,24 @@
+package io.nyala.coordinator.statement.control;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.parser.ast.Statement;
+
+/** LOCK TABLE ... IN ACCESS SHARE MODE, which pg_dump sends. A snapshot outlives ALTER and DROP, so it blocks neither. */
+public record LockCommand(Statement.LockTables lock) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        if (!context.getTransaction().isBlock()) {
+            throw new NyalaException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
+        }
+        CatalogView catalog = context.getScope().catalog();
+        lock.tables().forEach(name -> catalog.checkPrivilege(catalog.getRelation(name), Privilege.SELECT));
+        return CommandResult.ofTag("LOCK TABLE");
+    }
+}

@@ -1,0 +1,111 @@
+package io.nyala.coordinator.statement.definition;
+
+import io.nyala.analyzer.Analyzer;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parser.ast.AlterAction;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+
+/** ALTER TABLE and ALTER VIEW. Each action sees the effect of the earlier ones. */
+public record AlterRelationCommand(Statement.Alter alter) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        String tag = "ALTER " + alter.kind();
+        context.checkWritable(tag);
+        CatalogView catalog = context.getScope().catalog();
+        Relation relation = catalog.findRelation(alter.name()).orElse(null);
+        if (relation == null) {
+            Definitions.skipOrThrow(context, alter.ifExists(), CatalogView.createUndefinedRelationError(alter.name()));
+            return CommandResult.ofTag(tag);
+        }
+        if (alter.kind() == Statement.ObjectKind.VIEW) {
+            CatalogView.checkKind(relation, alter.kind());
+        }
+        catalog.checkOwner(relation);
+        for (AlterAction action : alter.actions()) {
+            applyAction(
+                    context,
+                    context.getScope()
+                            .getSnapshot()
+                            .findRelation(relation.getId())
+                            .orElseThrow(),
+                    action);
+        }
+        return CommandResult.ofTag(tag);
+    }
+
+    private static void applyAction(StatementContext context, Relation relation, AlterAction action) {
+        CatalogView catalog = context.getScope().catalog();
+        int id = relation.getId();
+        switch (action) {
+            case AlterAction.Rename rename ->
+                context.addChange(new Change.RenameRelation(id, relation.getSchemaId(), rename.newName()));
+            case AlterAction.SetSchema move -> {
+                Schema schema =
+                        catalog.getCreationSchema(new QualifiedName(List.of(move.schemaName(), relation.getName()), 0));
+                if (relation.isTemporary() || schema.equals(Schema.TEMPORARY)) {
+                    throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "cannot move objects into or out of temporary schemas");
+                }
+                context.addChange(new Change.RenameRelation(id, schema.id(), relation.getName()));
+            }
+            case AlterAction.SetOwner owner ->
+                context.addChange(new Change.SetOwner(
+                        id, catalog.getAssumableRole(owner.roleName()).id()));
+            case AlterAction.AddColumn add -> addColumn(context, CatalogView.toTable(relation), add);
+            case AlterAction.DropColumn drop ->
+                CatalogView.toTable(relation)
+                        .findColumn(drop.name())
+                        .ifPresentOrElse(
+                                column -> context.addChange(new Change.DropColumn(id, column.id(), drop.isCascade())),
+                                () -> Definitions.skipOrThrow(
+                                        context,
+                                        drop.ifExists(),
+                                        Definitions.createUndefinedColumnError(relation, drop.name())));
+            case AlterAction.RenameColumn rename ->
+                context.addChange(new Change.RenameColumn(
+                        id, Definitions.getColumn(relation, rename.name()).id(), rename.newName()));
+            case AlterAction.SetColumnType set ->
+                context.addChange(new Change.AlterColumnType(
+                        id, getColumnId(relation, set.name()), Analyzer.resolveType(set.type())));
+            case AlterAction.SetNotNull set
+            when set.isNotNull() ->
+                throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "SET NOT NULL is not supported");
+            case AlterAction.SetNotNull set ->
+                context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
+            case AlterAction.DropPartition drop ->
+                PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
+            case AlterAction.SortBy sort ->
+                Definitions.setSortOrder(context, CatalogView.toTable(relation), sort.columnNames());
+            case AlterAction.ImportFiles files ->
+                new FileImport(context, files).importFiles(CatalogView.toTable(relation));
+        }
+    }
+
+    private static int getColumnId(Relation relation, String columnName) {
+        return Definitions.getColumn(CatalogView.toTable(relation), columnName).id();
+    }
+
+    private static void addColumn(StatementContext context, TableMetadata table, AlterAction.AddColumn add) {
+        Column column = Definitions.createColumn(table.getNextColumnId(), add.column());
+        if (table.findColumn(column.name()).isPresent()) {
+            String message =
+                    "column \"%s\" of relation \"%s\" already exists".formatted(column.name(), table.getName());
+            Definitions.skipOrThrow(context, add.ifNotExists(), new NyalaException(SqlState.DUPLICATE_COLUMN, message));
+        } else {
+            context.addChange(
+                    new Change.AddColumn(table.getId(), column.id(), column.name(), column.type(), column.notNull()));
+        }
+    }
+}

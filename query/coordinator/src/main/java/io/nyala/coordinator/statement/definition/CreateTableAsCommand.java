@@ -1,0 +1,53 @@
+package io.nyala.coordinator.statement.definition;
+
+import io.nyala.analyzer.context.AnalyzedQuery;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.execution.write.WriteResult;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+
+/** CREATE TABLE AS and SELECT INTO. The table and its files are one commit. */
+public record CreateTableAsCommand(Statement.CreateTableAs create) implements Command {
+    @Override
+    public void analyzeParameters(StatementContext context) {
+        context.planFenced(scope -> scope.analyzer().analyzeQuery(create.query()));
+    }
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        context.checkWritable("CREATE TABLE AS");
+        if (Definitions.skipExisting(context, create.name(), create.ifNotExists())) {
+            return CommandResult.ofTag("CREATE TABLE AS");
+        }
+        SnapshotScope sourceScope = context.getScope();
+        AnalyzedQuery source = ComputedNumerics.removeTypeModifiers(
+                create.query(), sourceScope.analyzer().analyzeQuery(create.query()), sourceScope.columnAllocator());
+        List<Column> columns = Definitions.deriveColumns(source, create.columnNames());
+        columns.forEach(column -> Definitions.checkStorable(column.name(), column.type()));
+        TableMetadata table = Definitions.createTable(
+                context, create.name(), columns, create.partitionColumns(), create.sortColumns());
+        if (!create.hasData()) {
+            return CommandResult.ofTag("CREATE TABLE AS");
+        }
+        // The write needs the new table, and the source's column ids and catalog functions from before it existed.
+        SnapshotScope scope = new SnapshotScope(
+                sourceScope.committedSnapshot(),
+                context.getScope().catalog(),
+                sourceScope.evaluationContext(),
+                sourceScope.columnAllocator(),
+                sourceScope.analyzer());
+        TableWriteRunner writer = new TableWriteRunner(context, table);
+        WriteResult result = writer.runWrite(
+                        writer.planWrite(scope, source.root(), source.getResultColumns()),
+                        context.getRunOptions(true, false))
+                .files();
+        writer.appendFiles(result);
+        return CommandResult.ofTag("SELECT " + result.getRowCount());
+    }
+}

@@ -1,0 +1,108 @@
+package io.nyala.coordinator.statement.definition;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.security.DefaultPrivilege;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.Comments;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** DROP TABLE, VIEW, SCHEMA, INDEX and ROLE. */
+public record DropCommand(Statement.Drop drop) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        String tag = "DROP " + drop.kind();
+        context.checkWritable(tag);
+        CatalogView catalog = context.getScope().catalog();
+        List<Relation> relations = new ArrayList<>();
+        for (QualifiedName name : drop.names()) {
+            switch (drop.kind()) {
+                case TABLE, VIEW ->
+                    catalog.findRelation(name)
+                            .ifPresentOrElse(relations::add, () -> skipAbsent(context, name, SqlState.UNDEFINED_TABLE));
+                case SCHEMA -> dropSchema(context, name);
+                case ROLE -> dropRole(context, name);
+                case INDEX -> skipAbsent(context, name, SqlState.UNDEFINED_OBJECT);
+            }
+        }
+        for (Relation relation : relations) {
+            CatalogView.checkKind(relation, drop.kind());
+            if (!catalog.hasRole(catalog.getSnapshot()
+                    .findSchema(relation.getSchemaId())
+                    .orElseThrow()
+                    .ownerId())) {
+                catalog.checkOwner(relation);
+            }
+        }
+        relations.forEach(relation -> dropRelation(context, relation, relations));
+        return CommandResult.ofTag(tag);
+    }
+
+    /** Drops relation after those of listedRelations that depend on it, unless a cascade has dropped it already. */
+    private void dropRelation(StatementContext context, Relation relation, List<Relation> listedRelations) {
+        if (context.getScope().getSnapshot().findRelation(relation.getId()).isEmpty()) {
+            return;
+        }
+        for (Relation other : listedRelations) {
+            if (other instanceof ViewMetadata view
+                    && view.getDefinition().dependencies().stream()
+                            .anyMatch(dependency -> dependency.relationId() == relation.getId())) {
+                dropRelation(context, view, listedRelations);
+            }
+        }
+        context.addChange(new Change.DropRelation(relation.getId(), drop.isCascade()));
+    }
+
+    private void dropSchema(StatementContext context, QualifiedName name) {
+        CatalogView catalog = context.getScope().catalog();
+        catalog.findSchema(name.toString())
+                .ifPresentOrElse(
+                        schema -> {
+                            catalog.checkOwner(schema);
+                            context.addChange(new Change.DropSchema(schema.id(), drop.isCascade()));
+                            removeComment(context, schema.id());
+                        },
+                        () -> skipAbsent(context, name, SqlState.INVALID_SCHEMA_NAME));
+    }
+
+    private void dropRole(StatementContext context, QualifiedName name) {
+        CatalogView catalog = context.getScope().catalog();
+        catalog.checkSuperuser("drop roles");
+        Role role = catalog.getSnapshot().findRole(name.toString()).orElse(null);
+        if (role == null) {
+            skipAbsent(context, name, SqlState.UNDEFINED_OBJECT);
+        } else if (role.id() == catalog.getRole().id()
+                || role.id() == catalog.getSessionRole().id()) {
+            throw new NyalaException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+        } else if (DefaultPrivilege.isRoleReferenced(catalog.getSnapshot(), role.id())) {
+            throw new NyalaException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "role \"" + role.name() + "\" cannot be dropped because default privileges depend on it");
+        } else {
+            context.addChange(new Change.DropRole(role.id()));
+            removeComment(context, role.id());
+        }
+    }
+
+    private static void removeComment(StatementContext context, int objectId) {
+        if (Comments.hasClusterComment(context.getScope().getSnapshot(), objectId)) {
+            context.addChange(Comments.createClusterChange(objectId, ""));
+        }
+    }
+
+    private void skipAbsent(StatementContext context, QualifiedName name, SqlState sqlState) {
+        String message = "%s \"%s\" does not exist".formatted(drop.kind().name().toLowerCase(Locale.ROOT), name);
+        Definitions.skipOrThrow(context, drop.ifExists(), new NyalaException(sqlState, message));
+    }
+}

@@ -1,0 +1,59 @@
+package io.nyala.coordinator.statement.definition;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.relation.RelationHeader;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableHistory.DroppedTable;
+import io.nyala.parser.ast.QualifiedName;
+import java.util.List;
+
+/** UNDROP TABLE: restores the most recently dropped table of a name, in the first schema of the search path that had one. */
+public record UndropCommand(QualifiedName name) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        context.checkWritable("UNDROP TABLE");
+        CatalogView catalog = context.getScope().catalog();
+        MetadataSnapshot snapshot = catalog.getSnapshot();
+        List<DroppedTable> tables = snapshot.getHistory().listDroppedTables().stream()
+                .filter(table -> table.header().name().equals(name.getName()))
+                .toList();
+        for (Schema schema :
+                name.getQualifier() == null ? catalog.getSearchedSchemas() : List.of(catalog.getCreationSchema(name))) {
+            for (DroppedTable table : tables) {
+                // A schema that was dropped with the table may have been created again.
+                if (snapshot.findSchema(table.header().schemaId())
+                        .map(Schema::name)
+                        .orElse(table.schemaName())
+                        .equals(schema.name())) {
+                    context.addChange(createChange(catalog, table.header(), schema));
+                    return CommandResult.ofTag("UNDROP TABLE");
+                }
+            }
+        }
+        throw new NyalaException(
+                        SqlState.UNDEFINED_TABLE,
+                        "table \"" + name + "\" has not been dropped, or its retention has expired")
+                .withPosition(name.position());
+    }
+
+    private static Change createChange(CatalogView catalog, RelationHeader table, Schema schema) {
+        catalog.getCreationSchema(new QualifiedName(List.of(schema.name(), table.name()), 0));
+        if (!catalog.hasRole(table.ownerId())) {
+            throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of table " + table.name());
+        }
+        return new Change.UndropTable(
+                table.id(),
+                schema.id(),
+                catalog.getSnapshot()
+                        .findRole(table.ownerId())
+                        .orElse(catalog.getRole())
+                        .id());
+    }
+}

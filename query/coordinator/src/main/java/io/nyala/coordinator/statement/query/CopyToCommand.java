@@ -1,0 +1,61 @@
+package io.nyala.coordinator.statement.query;
+
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.copy.CopyOptions;
+import io.nyala.coordinator.copy.CopyWriter;
+import io.nyala.coordinator.copy.ParquetCopyWriter;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.RowSource;
+import io.nyala.coordinator.session.Session;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.parser.ast.Statement;
+import io.nyala.vector.Batch;
+import java.util.List;
+
+/** COPY TO STDOUT. */
+public record CopyToCommand(Statement.CopyTo copy) implements Command {
+    @Override
+    public void analyzeParameters(StatementContext context) {
+        new SelectCommand(copy.query()).describeColumns(context);
+    }
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        SelectCommand select = new SelectCommand(copy.query());
+        List<ResultColumn> columns = select.describeColumns(context).orElseThrow();
+        if (ParquetCopyWriter.acceptOptions(copy.options(), columns)) {
+            return writeParquet(context, select, columns);
+        }
+        CopyOptions options = CopyOptions.parseOptions(
+                copy.options(), false, columns.stream().map(ResultColumn::name).toList());
+        Session session = context.getSession();
+        try (RowSource rows = select.execute(context).rows()) {
+            CopyWriter writer = new CopyWriter(
+                    session.getChannel(),
+                    options,
+                    columns,
+                    select.getPlan(context).scope().evaluationContext());
+            writer.beginOutput();
+            for (Batch batch : rows.readRows(Long.MAX_VALUE)) {
+                session.getCancellation().checkNotCancelled();
+                writer.writeBatch(batch);
+            }
+            writer.finishOutput();
+            return CommandResult.ofTag("COPY " + rows.getPosition());
+        }
+    }
+
+    private static CommandResult writeParquet(
+            StatementContext context, SelectCommand select, List<ResultColumn> columns) {
+        Session session = context.getSession();
+        try (RowSource rows = select.execute(context).rows()) {
+            new ParquetCopyWriter(
+                            session.getChannel(),
+                            columns,
+                            select.getPlan(context).scope().evaluationContext())
+                    .writeFile(rows.readRows(Long.MAX_VALUE), session.getCancellation()::checkNotCancelled);
+            return CommandResult.ofTag("COPY " + rows.getPosition());
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.nyala.coordinator.statement.show;
+
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.RowSource;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.Partition;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parser.ast.Statement;
+import io.nyala.vector.Batch;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** SHOW PARTITIONS: one row per partition in key order, with its typed key columns and its totals. */
+public record ShowPartitionsCommand(Statement.ShowPartitions show) implements Command {
+    @Override
+    public Optional<List<ResultColumn>> describeColumns(StatementContext context) {
+        return Optional.of(getColumns(getTable(context)));
+    }
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        TableMetadata table = getTable(context);
+        List<DataType> types = ResultColumn.getTypes(getColumns(table));
+        Iterator<Batch> batches = Partition.streamPartitions(table)
+                .map(partition -> {
+                    List<Object> row = new ArrayList<>(partition.values());
+                    row.addAll(List.of(partition.fileCount(), partition.rowCount(), partition.sizeBytes()));
+                    return row;
+                })
+                .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
+                .map(rows -> Batch.fromRows(types, rows))
+                .iterator();
+        return new CommandResult("SHOW", false, new RowSource(batches, () -> {}));
+    }
+
+    private TableMetadata getTable(StatementContext context) {
+        CatalogView catalog = context.getScope().catalog();
+        TableMetadata table = catalog.getTable(show.table());
+        catalog.checkPrivilege(table, Privilege.SELECT);
+        return table;
+    }
+
+    private static List<ResultColumn> getColumns(TableMetadata table) {
+        return Stream.concat(
+                        table.getPartitionKey().stream().map(column -> new ResultColumn(column.name(), column.type())),
+                        Stream.of("file_count", "row_count", "size_bytes")
+                                .map(name -> new ResultColumn(name, DataType.BIGINT)))
+                .toList();
+    }
+}

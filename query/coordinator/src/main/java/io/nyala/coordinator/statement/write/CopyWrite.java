@@ -1,0 +1,125 @@
+package io.nyala.coordinator.statement.write;
+
+import io.nyala.common.Futures;
+import io.nyala.coordinator.copy.CopyInput;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.execution.write.WriteResult;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.runtime.spool.InputSpool;
+import io.nyala.vector.Batch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Writes the input of one COPY. A write starts only when its input is in the spool, and ends when the client falls
+ * behind, so a stalled COPY holds neither a permit nor write buffers. An input that fits in the spool is one write that
+ * can be retried; a longer one is a series of writes that cannot.
+ */
+final class CopyWrite implements AutoCloseable {
+    static final long SPOOL_BYTES = 64 << 20;
+
+    /** A write continues while its next batch becomes readable within this time. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final double MIN_STREAMED_ROW_COUNT = 1e6;
+
+    private final StatementContext context;
+    private final TableWriteRunner writer;
+    private final InputSpool spool;
+    private final Function<InputSpool, CopyInput> readerFactory;
+    private final double rowBytes;
+    private final Queue<CopyInput> readers = new ConcurrentLinkedQueue<>();
+    private volatile boolean isReaderExhausted;
+
+    /** @param rowBytes the estimated input size of one row */
+    CopyWrite(
+            StatementContext context,
+            TableWriteRunner writer,
+            InputSpool spool,
+            Function<InputSpool, CopyInput> readerFactory,
+            double rowBytes) {
+        this.context = context;
+        this.writer = writer;
+        this.spool = spool;
+        this.readerFactory = readerFactory;
+        this.rowBytes = rowBytes;
+    }
+
+    WriteResult writeInput() {
+        context.awaitResult(spool.getBufferedFuture(SPOOL_BYTES));
+        OptionalLong sizeBytes = spool.findCompleteSize();
+        if (sizeBytes.isPresent()) {
+            return runWrite(this::openReader, (double) sizeBytes.getAsLong() / rowBytes, true);
+        }
+        CopyInput reader = openReader();
+        List<NewFile> files = new ArrayList<>();
+        WriteStatistics statistics = WriteStatistics.EMPTY;
+        while (!isReaderExhausted) {
+            context.awaitResult(reader.getReadableFuture());
+            context.awaitResult(spool.getBufferedFuture(SPOOL_BYTES));
+            WriteResult result = runWrite(
+                    () -> readUntilStall(reader), Math.max(MIN_STREAMED_ROW_COUNT, SPOOL_BYTES / rowBytes), false);
+            files.addAll(result.files());
+            statistics = statistics.mergeStatistics(result.statistics());
+        }
+        return new WriteResult(files, statistics);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (spool) {
+            closeReaders();
+        }
+    }
+
+    private WriteResult runWrite(Iterable<Batch> batches, double estimatedRowCount, boolean isRetryable) {
+        return writer.runWrite(
+                        writer.planWrite(context.getScope(), batches, estimatedRowCount),
+                        context.getRunOptions(isRetryable, false))
+                .files();
+    }
+
+    /** Closes the reader of the previous attempt. */
+    private CopyInput openReader() {
+        closeReaders();
+        CopyInput reader = readerFactory.apply(spool);
+        readers.add(reader);
+        return reader;
+    }
+
+    private void closeReaders() {
+        for (CopyInput reader = readers.poll(); reader != null; reader = readers.poll()) {
+            reader.close();
+        }
+    }
+
+    private Iterator<Batch> readUntilStall(CopyInput reader) {
+        return Stream.generate(() -> pollBatch(reader))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .iterator();
+    }
+
+    private Optional<Batch> pollBatch(CopyInput reader) {
+        CompletableFuture<Boolean> isReadable = reader.getReadableFuture().thenApply(_ -> true);
+        if (!Futures.awaitResult(
+                isReadable.completeOnTimeout(false, STALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
+            return Optional.empty();
+        }
+        isReaderExhausted = !reader.hasNext();
+        return isReaderExhausted ? Optional.empty() : Optional.of(reader.next());
+    }
+}

@@ -1,0 +1,172 @@
+package io.nyala.coordinator.statement.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.analyzer.context.AnalyzedQuery;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.statement.definition.Definitions;
+import io.nyala.coordinator.statement.query.Explainable;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.ValueLimits;
+import io.nyala.function.evaluator.ConstantFolder;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.Statement;
+import io.nyala.plan.PlanNode;
+import io.nyala.runtime.history.AttemptProfile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** INSERT and INSERT OVERWRITE. The rows of a plain VALUES list are buffered in the transaction. */
+public final class InsertCommand implements Explainable {
+    private record Analyzed(TableMetadata table, AnalyzedQuery source) {}
+
+    private record Planned(TableMetadata table, Plan plan) {}
+
+    private final Statement.Insert insert;
+    private @Nullable Planned planned;
+
+    public InsertCommand(Statement.Insert insert) {
+        this.insert = insert;
+    }
+
+    @Override
+    public void analyzeParameters(StatementContext context) {
+        context.planFenced(this::analyzeInsert);
+    }
+
+    @Override
+    public CommandResult execute(StatementContext context) {
+        context.checkWritable("INSERT");
+        if (!insert.isOverwrite() && isListOfValues()) {
+            Analyzed analyzed = context.planWithoutFlush(this::analyzeInsert);
+            if (analyzed.source().root() instanceof PlanNode.Values values) {
+                TemporaryCompaction.compactIfNeeded(context, analyzed.table());
+                return createResult(context, bufferRows(context, analyzed.table(), values));
+            }
+        }
+        return createResult(context, runWrite(context, false).files().getRowCount());
+    }
+
+    @Override
+    public Plan getPlan(StatementContext context) {
+        return getPlanned(context).plan();
+    }
+
+    @Override
+    public AttemptProfile runProfiled(StatementContext context) {
+        context.checkWritable("INSERT");
+        return runWrite(context, true).profile();
+    }
+
+    /** Whether the source is a VALUES list without subqueries, which would have to see the buffered rows. */
+    private boolean isListOfValues() {
+        return !insert.source().hasClauses() && insert.source().body() instanceof Query.ValuesList;
+    }
+
+    private Analyzed analyzeInsert(SnapshotScope scope) {
+        TableMetadata table = scope.catalog().getTable(insert.table());
+        scope.catalog().checkPrivilege(table, Privilege.INSERT);
+        if (insert.isOverwrite()) {
+            scope.catalog().checkPrivilege(table, Privilege.DELETE);
+        }
+        return new Analyzed(table, scope.analyzer().analyzeInsertSource(table, insert));
+    }
+
+    private Planned getPlanned(StatementContext context) {
+        if (planned == null) {
+            context.flushRows();
+            planned = context.planFenced(scope -> {
+                Analyzed analyzed = analyzeInsert(scope);
+                AnalyzedQuery source = analyzed.source();
+                return new Planned(
+                        analyzed.table(),
+                        new TableWriteRunner(context, analyzed.table())
+                                .planWrite(scope, source.root(), source.getResultColumns()));
+            });
+        }
+        return planned;
+    }
+
+    private TableWriteRunner.Outcome runWrite(StatementContext context, boolean isProfiled) {
+        TableMetadata table = getPlanned(context).table();
+        TableWriteRunner writer = new TableWriteRunner(context, table);
+        TableWriteRunner.Outcome outcome = writer.runWrite(getPlan(context), context.getRunOptions(true, isProfiled));
+        context.getTransaction().labelWrite(table);
+        if (insert.isOverwrite() && outcome.files().files().isEmpty() && namesOnePartition(table)) {
+            context.addChange(
+                    new Change.DropPartitions(table.getId(), evaluatePartitionValues(context.getScope(), table)));
+        } else if (insert.isOverwrite()) {
+            context.addChange(new Change.OverwritePartitions(
+                    table.getId(), outcome.files().files(), outcome.files().statistics()));
+        } else {
+            TemporaryCompaction.compactIfNeeded(context, table);
+            writer.appendFiles(outcome.files());
+        }
+        return outcome;
+    }
+
+    /** Whether the PARTITION clause gives the whole key. An overwrite then replaces that partition even with no rows. */
+    private boolean namesOnePartition(TableMetadata table) {
+        long valueCount = insert.partitionValues().stream()
+                .filter(entry -> entry.value() != null)
+                .count();
+        return valueCount > 0 && valueCount == table.getPartitionKey().size();
+    }
+
+    private Map<Integer, Object> evaluatePartitionValues(SnapshotScope scope, TableMetadata table) {
+        Map<Integer, Object> valuesByColumnId = new HashMap<>();
+        for (Statement.PartitionValue entry : insert.partitionValues()) {
+            Column column = Definitions.getColumn(table, entry.columnName());
+            valuesByColumnId.put(
+                    column.id(),
+                    scope.analyzer()
+                            .evaluateConstant(requireNonNull(entry.value()), column.type())
+                            .value());
+        }
+        return valuesByColumnId;
+    }
+
+    private static int bufferRows(StatementContext context, TableMetadata table, PlanNode.Values values) {
+        EvaluationContext evaluationContext = context.getScope().evaluationContext();
+        List<List<Object>> rows = new ArrayList<>();
+        long computedBytes = 0;
+        for (List<Expression> expressions : values.rows()) {
+            Object[] row = new Object[expressions.size()];
+            for (int index = 0; index < row.length; index++) {
+                row[index] = ConstantFolder.evaluateConstant(expressions.get(index), evaluationContext);
+                if (!(expressions.get(index) instanceof Expression.Literal)) {
+                    long valueBytes = ValueLimits.estimateBytes(row[index]);
+                    evaluationContext.monitor().resizeReservation(computedBytes, computedBytes + valueBytes);
+                    computedBytes += valueBytes;
+                }
+                Column column = table.getColumns().get(index);
+                if (row[index] == null && column.notNull()) {
+                    throw TableWriteRunner.createNotNullError(table, column);
+                }
+            }
+            rows.add(Arrays.asList(row));
+        }
+        context.getTransaction().labelWrite(table);
+        context.bufferRows(table, rows);
+        return rows.size();
+    }
+
+    private static CommandResult createResult(StatementContext context, long rowCount) {
+        return CommandResult.ofTag("INSERT 0 "
+                + context.getTransaction()
+                        .getReportedRowCount(context.getScope().getSnapshot(), rowCount));
+    }
+}

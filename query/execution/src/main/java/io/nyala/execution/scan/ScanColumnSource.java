@@ -1,0 +1,143 @@
+package io.nyala.execution.scan;
+
+import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.parquet.ParquetFormatException;
+import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FileSchema;
+import io.nyala.parquet.footer.RowGroup;
+import io.nyala.parquet.read.ColumnReader;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.SystemColumns;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.ValueBounds;
+import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One scan column in the current file: a stored column, a partition value, or NULL if the file predates the column. */
+final class ScanColumnSource {
+    private final ScanColumn column;
+    private final DataType type;
+
+    /** Kept from file to file with its buffers, for as long as the files store the column alike. */
+    private @Nullable ColumnReader reader;
+
+    private @Nullable FileColumn readerColumn;
+
+    /** Null if the column is stored. */
+    private @Nullable FlatVector constant;
+
+    private @Nullable Object constantValue;
+    private long formerReadByteCount;
+
+    /** The index in the file of the open row group's first row. */
+    private long firstRowIndex;
+
+    ScanColumnSource(ScanColumn column) {
+        this.column = column;
+        this.type = column.column().type();
+    }
+
+    void setFirstRowIndex(long rowIndex) {
+        firstRowIndex = rowIndex;
+    }
+
+    /** @param schema null only for a column that is not stored */
+    void openFile(ScanSplit split, @Nullable FileSchema schema) {
+        if (column.partitionKeyIndex() >= 0) {
+            setConstant(split.file().partitionValues().get(column.partitionKeyIndex()));
+            return;
+        }
+        if (SystemColumns.isSystemColumn(column)) {
+            setConstant(split.file().fileId());
+            return;
+        }
+        String name = split.mapping().findName(column.tableColumnId());
+        if (name == null) {
+            setConstant(null);
+            return;
+        }
+        if (!(Objects.requireNonNull(schema).findColumn(name) instanceof FileColumn.Supported stored)) {
+            throw new ParquetFormatException("it has no column \"" + name + "\"");
+        }
+        constant = null;
+        if (stored != readerColumn && !stored.equals(readerColumn)) {
+            formerReadByteCount = getReadByteCount();
+            FileColumn.Supported selected = stored;
+            for (String fieldName : column.fieldPath()) {
+                selected = selected.selectField(fieldName);
+            }
+            reader = new ColumnReader(selected, type);
+            readerColumn = stored;
+        }
+    }
+
+    ValueBounds getBounds(RowGroup rowGroup) {
+        if (constant == null) {
+            return getReader().getBounds(rowGroup);
+        }
+        return column.tableColumnId() == SystemColumns.ROW_INDEX
+                ? ValueBounds.UNKNOWN
+                : ValueBounds.ofValue(constantValue);
+    }
+
+    List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {
+        return constant == null ? getReader().readPageBounds(input, rowGroup) : List.of();
+    }
+
+    /** Returns false if a Bloom filter proves that the row group has none of keys. */
+    boolean mayContainAny(ParquetInput input, RowGroup rowGroup, FlatVector keys) {
+        return constant != null || getReader().mayContainAny(input, rowGroup, keys);
+    }
+
+    CompletableFuture<?> fetchNextPages() {
+        return constant == null ? getReader().fetchNextPages() : Pipeline.READY;
+    }
+
+    void openRowGroup(ParquetInput input, RowGroup rowGroup) {
+        if (constant == null) {
+            getReader().openRowGroup(input, rowGroup, false);
+        }
+    }
+
+    int getMaxBatchRowCount(RowGroup rowGroup) {
+        return constant == null ? getReader().getMaxBatchRowCount(rowGroup) : Integer.MAX_VALUE;
+    }
+
+    Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
+        if (column.tableColumnId() == SystemColumns.ROW_INDEX) {
+            long[] rowIndexes = new long[selectedCount];
+            Arrays.setAll(rowIndexes, index -> firstRowIndex + firstRow + selectedRows[index]);
+            return new LongVector(rowIndexes, null, selectedCount);
+        }
+        return constant == null
+                ? getReader().readRows(firstRow, selectedRows, selectedCount)
+                : new ConstantVector(constant, selectedCount);
+    }
+
+    long getReadByteCount() {
+        return formerReadByteCount + (reader == null ? 0 : reader.getReadByteCount());
+    }
+
+    long getRetainedBytes() {
+        return reader == null ? 0 : reader.getRetainedBytes();
+    }
+
+    private void setConstant(@Nullable Object value) {
+        if (constant == null || !Objects.equals(value, constantValue)) {
+            constant = ConstantVector.of(type, value, 1).value();
+            constantValue = value;
+        }
+    }
+
+    private ColumnReader getReader() {
+        return Objects.requireNonNull(reader);
+    }
+}

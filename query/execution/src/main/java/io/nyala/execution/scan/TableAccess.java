@@ -1,0 +1,19 @@
+package io.nyala.execution.scan;
+
+import io.nyala.execution.filter.ColumnFilter;
+import io.nyala.execution.pipeline.OperatorContext;
+import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.pipeline.WriteSinkFactory;
+import io.nyala.execution.write.WriteContext;
+import io.nyala.plan.PlanNode;
+import java.util.List;
+
+/** Reads and writes the files of tables. Thread-safe. Methods are called on a pool thread and must not block. */
+public interface TableAccess {
+    /** Called when the scan's pipeline starts, so filters is final. A scan that has no work may never be created. */
+    SourceFactory createScan(
+            PlanNode.TableScan scan, List<ScanSplit> splits, List<ColumnFilter> filters, OperatorContext context);
+
+    /** The sinks receive batches of write.input().getOutputColumns(). */
+    WriteSinkFactory createWrite(PlanNode.TableWrite write, WriteContext writeContext, OperatorContext context);
+}

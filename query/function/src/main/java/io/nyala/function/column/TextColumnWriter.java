@@ -1,0 +1,72 @@
+package io.nyala.function.column;
+
+import io.nyala.function.ValueLimits;
+import io.nyala.vector.BytesVector;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a BytesVector whose values are written in pieces, within ValueLimits. */
+public final class TextColumnWriter {
+    private static final int INITIAL_BYTES_PER_ROW = 16;
+
+    private final int[] starts;
+    private final int[] lengths;
+    private byte[] data;
+    private int end;
+    private int rowStart;
+    private int rowCount;
+
+    public TextColumnWriter(int capacity) {
+        starts = new int[capacity];
+        lengths = new int[capacity];
+        data = new byte[capacity * INITIAL_BYTES_PER_ROW];
+    }
+
+    public void appendBytes(byte[] source, int start, int length) {
+        reserveBytes(length);
+        System.arraycopy(source, start, data, end, length);
+        end += length;
+    }
+
+    public void appendByte(int value) {
+        reserveBytes(1);
+        data[end++] = (byte) value;
+    }
+
+    public void appendEntry(BytesVector source, int row) {
+        appendBytes(source.data(), source.starts()[row], source.lengths()[row]);
+    }
+
+    /** Appends what writer prints for value. */
+    public void appendFormatted(LongWriter writer, long value) {
+        reserveBytes(LongWriter.MAX_LENGTH);
+        end = writer.writeValue(value, data, end);
+    }
+
+    /** Adds length bytes for the caller to fill in, and returns their index in the array that getData then returns. */
+    public int allocateBytes(long length) {
+        reserveBytes(ValueLimits.checkByteLength(length));
+        end += (int) length;
+        return end - (int) length;
+    }
+
+    public byte[] getData() {
+        return data;
+    }
+
+    public void finishRow() {
+        starts[rowCount] = rowStart;
+        lengths[rowCount++] = ValueLimits.checkByteLength(end - rowStart);
+        rowStart = end;
+    }
+
+    public BytesVector buildVector(boolean @Nullable [] nulls) {
+        return new BytesVector(data, starts, lengths, nulls, rowCount);
+    }
+
+    private void reserveBytes(int length) {
+        if (length > data.length - end) {
+            ValueLimits.checkByteLength(end - rowStart);
+            data = ValueLimits.growColumnData(data, (long) end + length);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.nyala.function.library.aggregate;
+
+import io.nyala.function.AggregateFunction;
+import io.nyala.function.aggregate.BoxedSumAccumulator;
+import io.nyala.function.aggregate.ChosenValueAccumulator;
+import io.nyala.function.aggregate.CountAccumulator;
+import io.nyala.function.aggregate.ExactSumAccumulator;
+import io.nyala.function.aggregate.FloatSumAccumulator;
+import io.nyala.function.aggregate.LongFoldAccumulator;
+import io.nyala.function.aggregate.LongFoldAccumulator.Operation;
+import io.nyala.function.aggregate.SimpleAggregate;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.registry.Declarations;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
+
+/** Counts, sums, extremes, and the boolean and bitwise aggregates. */
+public final class BasicAggregates {
+    public static final Declarations FUNCTIONS = new Declarations();
+
+    private static final String ORDERED_TYPES =
+            "int2 int4 int8 float4 float8 numeric text bpchar date time timestamp timestamptz interval oid T[]";
+
+    static {
+        FUNCTIONS
+                .declare("count(any?) int8", "The number of rows, or of values that are not NULL.")
+                .bindAggregate(_ -> SimpleAggregate.ofResultState(DataType.BIGINT, _ -> new CountAccumulator()));
+        FUNCTIONS
+                .declare("sum(N) int8 for int2 int4", "Sum.")
+                .bindAggregate(types -> createSum(types.getFirst(), false));
+        FUNCTIONS.declare("sum(int8) numeric", "Sum.").bindAggregate(types -> createSum(types.getFirst(), false));
+        FUNCTIONS
+                .declare("sum(N) N for numeric float4 float8 interval", "Sum.")
+                .bindAggregate(types -> createSum(types.getFirst(), false));
+        FUNCTIONS
+                .declare("avg(N) numeric for int2 int4 int8 numeric", "Arithmetic mean.")
+                .bindAggregate(types -> createSum(types.getFirst(), true));
+        FUNCTIONS
+                .declare("avg(N) float8 for float4 float8", "Arithmetic mean.")
+                .bindAggregate(types -> createSum(types.getFirst(), true));
+        FUNCTIONS
+                .declare("avg(interval) interval", "Arithmetic mean.")
+                .bindAggregate(types -> createSum(types.getFirst(), true));
+        declareFold("min(N) N for " + ORDERED_TYPES, "The least value.", Operation.MIN);
+        declareFold("max(N) N for " + ORDERED_TYPES, "The greatest value.", Operation.MAX);
+        declareFold("bool_and every(bool) bool", "Whether every value is true.", Operation.MIN);
+        declareFold("bool_or(bool) bool", "Whether any value is true.", Operation.MAX);
+        declareFold("bit_and(N) N for int2 int4 int8", "Bitwise AND.", Operation.AND);
+        declareFold("bit_or(N) N for int2 int4 int8", "Bitwise OR.", Operation.OR);
+        declareFold("bit_xor(N) N for int2 int4 int8", "Bitwise exclusive OR.", Operation.XOR);
+        FUNCTIONS
+                .declare("any_value(T) T", "An arbitrary value that is not NULL.")
+                .bindAggregate(types -> SimpleAggregate.ofResultState(
+                        types.getFirst(), context -> new ChosenValueAccumulator(types.getFirst(), 0, context)));
+    }
+
+    private BasicAggregates() {}
+
+    private static AggregateFunction createSum(DataType type, boolean isAverage) {
+        if (Decimals.isFixedPoint(type)) {
+            return isAverage ? ExactSumAccumulator.createAverage(type) : ExactSumAccumulator.createSum(type);
+        }
+        return type.kind().isFloatingPoint()
+                ? FloatSumAccumulator.createFunction(isAverage ? DataType.DOUBLE : type, isAverage)
+                : BoxedSumAccumulator.createFunction(type, isAverage);
+    }
+
+    private static void declareFold(String signature, String description, Operation operation) {
+        FUNCTIONS.declare(signature, description).markComparing().bindAggregate(types -> {
+            DataType type = types.getFirst();
+            boolean isPrimitive =
+                    type.getPhysicalType() == PhysicalType.LONG || type.getPhysicalType() == PhysicalType.DOUBLE;
+            return SimpleAggregate.ofResultState(
+                    type,
+                    context -> isPrimitive
+                            ? new LongFoldAccumulator(type, operation)
+                            : new ChosenValueAccumulator(type, operation == Operation.MIN ? -1 : 1, context));
+        });
+    }
+}

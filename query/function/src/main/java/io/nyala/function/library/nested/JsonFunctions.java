@@ -1,0 +1,195 @@
+package io.nyala.function.library.nested;
+
+import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.kernel.BoxedSetFunction;
+import io.nyala.function.kernel.Row;
+import io.nyala.function.library.text.TextFunctions;
+import io.nyala.function.registry.Declaration;
+import io.nyala.function.registry.Declarations;
+import io.nyala.function.text.JsonText;
+import io.nyala.function.text.JsonText.Member;
+import io.nyala.function.text.JsonbText;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Building json and jsonb values and reading their members. */
+public final class JsonFunctions {
+    public static final Declarations FUNCTIONS = new Declarations();
+
+    static {
+        for (TypeKind kind : List.of(TypeKind.JSON, TypeKind.JSONB)) {
+            declareBuilders(kind);
+            declareAccessors(kind);
+            declareExpansions(kind);
+        }
+        FUNCTIONS
+                .declare("row_to_json(record) json", "The record as a JSON object.")
+                .evaluateRows(row -> formatArgument(row, 0));
+        FUNCTIONS.declare("array_to_json(T[]) json", "The array as JSON.").evaluateRows(row -> formatArgument(row, 0));
+    }
+
+    private JsonFunctions() {}
+
+    /** Declares the function of signature, with kind in place of each "json". */
+    private static Declaration declareFunction(TypeKind kind, String signature, String description) {
+        return FUNCTIONS.declare(signature.replace("json", kind.getCatalogName()), description);
+    }
+
+    /** Returns json as a value of kind. */
+    public static String convertResult(TypeKind kind, String json) {
+        return kind == TypeKind.JSONB ? JsonbText.normalizeJson(json) : json;
+    }
+
+    private static void declareExpansions(TypeKind kind) {
+        declareFunction(kind, "json_typeof(json) text", "object, array, string, number, boolean or null.")
+                .evaluateRows(row -> JsonText.getTypeName(row.getString(0)));
+        declareFunction(kind, "json_array_length(json) int4", "The number of elements.")
+                .evaluateRows(row -> listMembers(row, "array").size());
+        declareFunction(kind, "json_array_elements(json) json", "One row per element.")
+                .bindSetFunction(BoxedSetFunction.createFactory(
+                        "value",
+                        _ -> DataType.of(kind),
+                        row -> listMembers(row, "array").stream()
+                                .map(Member::json)
+                                .iterator()));
+        declareFunction(kind, "json_array_elements_text(json) text", "One row per element, as text.")
+                .bindSetFunction(BoxedSetFunction.createFactory(
+                        "value",
+                        _ -> DataType.TEXT,
+                        row -> listMembers(row, "array").stream()
+                                .map(member -> convertToText(member.json()))
+                                .iterator()));
+        declareFunction(kind, "json_object_keys(json) text", "One row per key.")
+                .bindSetFunction(BoxedSetFunction.createFactory(
+                        "json_object_keys",
+                        _ -> DataType.TEXT,
+                        row -> listMembers(row, "object").stream()
+                                .map(Member::key)
+                                .iterator()));
+        declareMemberExpansion(
+                kind, "json_each", "One row per member, with its key and value.", DataType.of(kind), json -> json);
+        declareMemberExpansion(
+                kind,
+                "json_each_text",
+                "As json_each, with the value as text.",
+                DataType.TEXT,
+                JsonText::convertToText);
+    }
+
+    private static void declareMemberExpansion(
+            TypeKind kind,
+            String name,
+            String description,
+            DataType valueType,
+            Function<String, @Nullable String> converter) {
+        declareFunction(kind, name + "(json) record", description)
+                .bindSetFunction(types -> new BoxedSetFunction(
+                        types,
+                        List.of("key", "value"),
+                        List.of(DataType.TEXT, valueType),
+                        true,
+                        row -> listMembers(row, "object").stream()
+                                .map(member -> Arrays.asList(member.key(), converter.apply(member.json())))
+                                .iterator()));
+    }
+
+    private static void declareBuilders(TypeKind kind) {
+        declareFunction(kind, "json_strip_nulls(json) json", "Removes the object members that are null, at any depth.")
+                .evaluateRows(row -> convertResult(kind, JsonText.removeNullMembers(row.getString(0))));
+        declareFunction(kind, "to_json(any) json", "The value as JSON.")
+                .evaluateRows(row -> convertResult(kind, formatArgument(row, 0)));
+        declareFunction(kind, "json_build_array(any...?) json", "An array of the arguments.")
+                .acceptNulls()
+                .evaluateRows(row -> convertResult(
+                        kind,
+                        "["
+                                + TextFunctions.joinTexts(
+                                        ", ",
+                                        IntStream.range(0, row.getCount())
+                                                .mapToObj(index -> formatArgument(row, index)))
+                                + "]"));
+        declareFunction(kind, "json_build_object(any...?) json", "An object of alternating keys and values.")
+                .acceptNulls()
+                .evaluateRows(row -> {
+                    if (row.getCount() % 2 != 0) {
+                        throw new NyalaException(
+                                INVALID_PARAMETER_VALUE, "argument list must have even number of elements");
+                    }
+                    Stream<String> members = IntStream.range(0, row.getCount() / 2)
+                            .mapToObj(pair ->
+                                    JsonText.formatKey(row.getType(2 * pair), row.findValue(2 * pair), row.getContext())
+                                            + " : " + formatArgument(row, 2 * pair + 1));
+                    return convertResult(kind, "{" + TextFunctions.joinTexts(", ", members) + "}");
+                });
+    }
+
+    private static void declareAccessors(TypeKind kind) {
+        declareFunction(
+                        kind,
+                        "->(json, N) json for text int4",
+                        "The member with a key, or the element at an index from 0.")
+                .evaluateRows(JsonFunctions::findMember);
+        declareFunction(kind, "->>(json, N) text for text int4", "As ->, as text.")
+                .evaluateRows(row -> convertToText(findMember(row)));
+        declareFunction(kind, "#>(json, text[]) json", "The value at a path of keys and indexes.")
+                .evaluateRows(row -> followPath(row, row.getList(1)));
+        declareFunction(kind, "#>>(json, text[]) text", "As #>, as text.")
+                .evaluateRows(row -> convertToText(followPath(row, row.getList(1))));
+        declareFunction(kind, "json_extract_path(json, text...) json", "The value at a path of keys and indexes.")
+                .evaluateRows(row -> followPath(row, row.getValues().subList(1, row.getCount())));
+        declareFunction(kind, "json_extract_path_text(json, text...) text", "As json_extract_path, as text.")
+                .evaluateRows(row ->
+                        convertToText(followPath(row, row.getValues().subList(1, row.getCount()))));
+    }
+
+    private static String formatArgument(Row row, int index) {
+        return JsonText.formatValue(row.getType(index), row.findValue(index), row.getContext());
+    }
+
+    private static @Nullable String convertToText(@Nullable String json) {
+        return json == null ? null : JsonText.convertToText(json);
+    }
+
+    private static List<Member> listMembers(Row row, String expectedType) {
+        String type = JsonText.getTypeName(row.getString(0));
+        if (!type.equals(expectedType)) {
+            throw new NyalaException(
+                    INVALID_PARAMETER_VALUE, "expected a JSON " + expectedType + ", but the value's type is " + type);
+        }
+        return JsonText.listMembers(row.getString(0));
+    }
+
+    private static @Nullable String findMember(Row row) {
+        String expectedType = row.getType(1).kind() == TypeKind.TEXT ? "object" : "array";
+        if (row.getType(0).kind() == TypeKind.JSONB
+                && expectedType.equals("array")
+                && JsonbText.isScalar(row.getString(0))) {
+            // PostgreSQL stores a scalar as an array of one element.
+            return JsonText.findMember("[" + row.getString(0) + "]", row.formatValue(1));
+        }
+        return JsonText.getTypeName(row.getString(0)).equals(expectedType)
+                ? followPath(row, List.of(row.formatValue(1)))
+                : null;
+    }
+
+    private static @Nullable String followPath(Row row, List<?> path) {
+        String json = row.getString(0).strip();
+        for (Object step : path) {
+            EvaluationBudget.checkCancellation(json.length());
+            json = step == null ? null : JsonText.findMember(json, (String) step);
+            if (json == null) {
+                return null;
+            }
+        }
+        return json;
+    }
+}

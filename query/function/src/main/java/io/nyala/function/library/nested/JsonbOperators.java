@@ -1,0 +1,108 @@
+package io.nyala.function.library.nested;
+
+import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.kernel.Row;
+import io.nyala.function.registry.Declarations;
+import io.nyala.function.text.JsonText;
+import io.nyala.function.text.JsonText.Member;
+import io.nyala.function.text.JsonbText;
+import io.nyala.vector.type.TypeKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The operators that jsonb has and json lacks. */
+public final class JsonbOperators {
+    public static final Declarations FUNCTIONS = new Declarations();
+
+    static {
+        FUNCTIONS
+                .declare("@>(jsonb, jsonb) bool", "Whether the first value contains the second.")
+                .evaluateRows(row -> JsonbText.containsValue(row.getString(0), row.getString(1)));
+        FUNCTIONS
+                .declare("<@(jsonb, jsonb) bool", "Whether the second value contains the first.")
+                .evaluateRows(row -> JsonbText.containsValue(row.getString(1), row.getString(0)));
+        FUNCTIONS
+                .declare("?(jsonb, text) bool", "Whether the text is a key or a string element.")
+                .evaluateRows(row -> listNames(row.getString(0)).containsAll(getNameArguments(row)));
+        FUNCTIONS
+                .declare("?&(jsonb, text[]) bool", "As ?, for all of the texts.")
+                .evaluateRows(row -> listNames(row.getString(0)).containsAll(getNameArguments(row)));
+        FUNCTIONS
+                .declare("?|(jsonb, text[]) bool", "As ?, for any of the texts.")
+                .evaluateRows(row -> listNames(row.getString(0)).stream().anyMatch(getNameArguments(row)::contains));
+        FUNCTIONS
+                .declare("||(jsonb, jsonb) jsonb", "Merges two objects, or concatenates other values as arrays.")
+                .evaluateRows(row -> concatenateValues(row.getString(0), row.getString(1)));
+        FUNCTIONS
+                .declare(
+                        "-(jsonb, N) jsonb for text text[] int4",
+                        "Removes keys or string elements, or the element at an index from 0.")
+                .evaluateRows(JsonbOperators::removeMembers);
+    }
+
+    private JsonbOperators() {}
+
+    private static Set<Object> getNameArguments(Row row) {
+        Set<Object> names =
+                new HashSet<>(row.getType(1).kind() == TypeKind.ARRAY ? row.getList(1) : List.of(row.getString(1)));
+        names.removeIf(Objects::isNull);
+        return names;
+    }
+
+    private static Set<Object> listNames(String jsonb) {
+        boolean isObject = jsonb.startsWith("{");
+        Set<Object> names = new HashSet<>();
+        for (Member member : isObject ? JsonText.listMembers(jsonb) : listElements(jsonb)) {
+            names.add(findName(member, isObject));
+        }
+        return names;
+    }
+
+    /** Returns the key of a member of an object, or the text of a string element. */
+    private static @Nullable String findName(Member member, boolean isInObject) {
+        if (isInObject) {
+            return member.key();
+        }
+        return member.json().startsWith("\"") ? JsonText.convertToText(member.json()) : null;
+    }
+
+    /** Any value other than an array is its own only element. */
+    private static List<Member> listElements(String jsonb) {
+        return jsonb.startsWith("[") ? JsonText.listMembers(jsonb) : List.of(new Member("0", jsonb));
+    }
+
+    private static String concatenateValues(String left, String right) {
+        boolean areObjects = left.startsWith("{") && right.startsWith("{");
+        List<Member> members = new ArrayList<>();
+        for (String jsonb : List.of(left, right)) {
+            members.addAll(areObjects ? JsonText.listMembers(jsonb) : listElements(jsonb));
+        }
+        return areObjects ? JsonbText.formatObject(members) : JsonbText.formatArray(members);
+    }
+
+    private static String removeMembers(Row row) {
+        String jsonb = row.getString(0);
+        boolean isObject = jsonb.startsWith("{");
+        boolean hasIndex = row.getType(1).kind() == TypeKind.INTEGER;
+        if (JsonbText.isScalar(jsonb) || (isObject && hasIndex)) {
+            throw new NyalaException(
+                    INVALID_PARAMETER_VALUE,
+                    isObject ? "cannot delete from object using integer index" : "cannot delete from scalar");
+        }
+        List<Member> members = JsonText.listMembers(jsonb);
+        if (hasIndex) {
+            String key = Long.toString(row.getLong(1) + (row.getLong(1) < 0 ? members.size() : 0));
+            members.removeIf(member -> member.key().equals(key));
+        } else {
+            Set<Object> names = getNameArguments(row);
+            members.removeIf(member -> names.contains(findName(member, isObject)));
+        }
+        return isObject ? JsonbText.formatObject(members) : JsonbText.formatArray(members);
+    }
+}

@@ -1,0 +1,233 @@
+package io.nyala.function.library.number;
+
+import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.CoercionContext;
+import io.nyala.function.cast.Coercions;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.ArithmeticOperator;
+import io.nyala.function.kernel.CallSite;
+import io.nyala.function.kernel.DecimalKernels;
+import io.nyala.function.kernel.FloatKernels;
+import io.nyala.function.kernel.IntegerKernels;
+import io.nyala.function.kernel.PrimitiveKernels;
+import io.nyala.function.kernel.RowKernel;
+import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.number.Integers;
+import io.nyala.function.registry.Declarations;
+import io.nyala.function.registry.FunctionCatalog;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/** The arithmetic and bitwise operators of the number types. */
+public final class ArithmeticFunctions {
+    public static final Declarations FUNCTIONS = new Declarations();
+
+    static {
+        declareIntegerOperators();
+        declareFloatOperators();
+        declareNumericOperators();
+        declareBitOperators();
+    }
+
+    private ArithmeticFunctions() {}
+
+    private static void declareIntegerOperators() {
+        FUNCTIONS
+                .declare("+(N, N) N for int2 int4 int8", "Sum.")
+                .bindKernel(site -> IntegerKernels.bindArithmetic(
+                        ArithmeticOperator.ADD, site.resultType().kind()));
+        FUNCTIONS
+                .declare("-(N, N) N for int2 int4 int8", "Difference.")
+                .bindKernel(site -> IntegerKernels.bindArithmetic(
+                        ArithmeticOperator.SUBTRACT, site.resultType().kind()));
+        FUNCTIONS
+                .declare("*(N, N) N for int2 int4 int8", "Product.")
+                .bindKernel(site -> IntegerKernels.bindArithmetic(
+                        ArithmeticOperator.MULTIPLY, site.resultType().kind()));
+        FUNCTIONS
+                .declare("/(N, N) N for int2 int4 int8", "Quotient, truncated toward zero.")
+                .bindKernel(
+                        site -> IntegerKernels.bindDivision(site.resultType().kind(), false));
+        FUNCTIONS
+                .declare("% mod(N, N) N for int2 int4 int8", "Remainder, with the sign of the dividend.")
+                .bindKernel(
+                        site -> IntegerKernels.bindDivision(site.resultType().kind(), true));
+        FUNCTIONS
+                .declare("+(N) N for int2 int4 int8 float4 float8 numeric", "The operand.")
+                .rewriteCall(List::getFirst);
+        FUNCTIONS
+                .declare("-(N) N for int2 int4 int8", "Negation.")
+                .rewriteCall(arguments -> FunctionCatalog.buildCall(
+                        "-", new Literal(0L, arguments.getFirst().type()), arguments.getFirst()));
+        FUNCTIONS.declare("abs @(N) N for int2 int4 int8", "Absolute value.").bindKernel(site -> {
+            TypeKind kind = site.resultType().kind();
+            return PrimitiveKernels.mapLongs(value -> {
+                if (value == Long.MIN_VALUE) {
+                    throw Integers.createRangeError(kind);
+                }
+                return Integers.checkRange(Math.abs(value), kind);
+            });
+        });
+    }
+
+    private static void declareFloatOperators() {
+        List<String> descriptions = List.of("Sum.", "Difference.", "Product.", "Quotient.");
+        for (int index = 0; index < descriptions.size(); index++) {
+            char symbol = "+-*/".charAt(index);
+            Function<CallSite, ScalarKernel> factory = site ->
+                    FloatKernels.bindArithmetic(symbol, site.resultType().kind());
+            FUNCTIONS
+                    .declare(symbol + "(N, N) N for float4 float8", descriptions.get(index))
+                    .bindKernel(factory);
+            FUNCTIONS
+                    .declare(symbol + "(float4, float8) float8", descriptions.get(index))
+                    .markInternal()
+                    .bindKernel(factory);
+            FUNCTIONS
+                    .declare(symbol + "(float8, float4) float8", descriptions.get(index))
+                    .markInternal()
+                    .bindKernel(factory);
+        }
+        FUNCTIONS
+                .declare("-(N) N for float4 float8", "Negation.")
+                .markInfallible()
+                .bindKernel(_ -> PrimitiveKernels.mapDoubles(value -> -value));
+        FUNCTIONS
+                .declare("abs @(N) N for float4 float8", "Absolute value.")
+                .markInfallible()
+                .bindKernel(_ -> PrimitiveKernels.mapDoubles(Math::abs));
+    }
+
+    private static void declareNumericOperators() {
+        FUNCTIONS
+                .declare("+(numeric, numeric) numeric", "Sum, with the larger scale.")
+                .rewriteCall(arguments -> buildAddition("+", arguments))
+                .bindKernel(site -> DecimalKernels.bindArithmetic(ArithmeticOperator.ADD, site));
+        FUNCTIONS
+                .declare("-(numeric, numeric) numeric", "Difference, with the larger scale.")
+                .rewriteCall(arguments -> buildAddition("-", arguments))
+                .bindKernel(site -> DecimalKernels.bindArithmetic(ArithmeticOperator.SUBTRACT, site));
+        FUNCTIONS
+                .declare("*(numeric, numeric) numeric", "Product, with the sum of the scales.")
+                .deriveResultType(arguments ->
+                        getProductType(arguments.get(0).type(), arguments.get(1).type()))
+                .bindKernel(site -> DecimalKernels.bindArithmetic(ArithmeticOperator.MULTIPLY, site));
+        FUNCTIONS
+                .declare("/(numeric, numeric) numeric", "Quotient, with at least 16 significant digits.")
+                .bindKernel(site -> DecimalKernels.bindDivision(site, -1));
+        FUNCTIONS
+                .declare(
+                        "$round_quotient(numeric, numeric, int4) numeric", "round(first / second, n) for a constant n.")
+                .markInternal()
+                .bindKernel(site ->
+                        DecimalKernels.bindDivision(site, Math.toIntExact((Long) requireNonNull(site.findLiteral(2)))));
+        FUNCTIONS
+                .declare("% mod(numeric, numeric) numeric", "Remainder, with the sign of the dividend.")
+                .rewriteCall(ArithmeticFunctions::buildRemainder)
+                .bindKernel(DecimalKernels::bindRemainder);
+        FUNCTIONS
+                .declare("-(numeric) numeric", "Negation.")
+                .deriveResultType(arguments -> arguments.getFirst().type())
+                .markInfallible()
+                .bindKernel(site -> bindSignChange(site, value -> -value, BigDecimal::negate));
+        FUNCTIONS
+                .declare("abs @(numeric) numeric", "Absolute value.")
+                .deriveResultType(arguments -> arguments.getFirst().type())
+                .markInfallible()
+                .bindKernel(site -> bindSignChange(site, Math::abs, BigDecimal::abs));
+    }
+
+    private static void declareBitOperators() {
+        FUNCTIONS
+                .declare("&(N, N) N for int2 int4 int8", "Bitwise AND.")
+                .markInfallible()
+                .bindKernel(_ -> PrimitiveKernels.combineLongs((left, right) -> left & right));
+        FUNCTIONS
+                .declare("|(N, N) N for int2 int4 int8", "Bitwise OR.")
+                .markInfallible()
+                .bindKernel(_ -> PrimitiveKernels.combineLongs((left, right) -> left | right));
+        FUNCTIONS
+                .declare("#(N, N) N for int2 int4 int8", "Bitwise exclusive OR.")
+                .markInfallible()
+                .bindKernel(_ -> PrimitiveKernels.combineLongs((left, right) -> left ^ right));
+        FUNCTIONS
+                .declare("~(N) N for int2 int4 int8", "Bitwise NOT.")
+                .markInfallible()
+                .bindKernel(_ -> PrimitiveKernels.mapLongs(value -> ~value));
+        FUNCTIONS
+                .declare("<<(N, int4) N for int2 int4 int8", "Left shift.")
+                .markInfallible()
+                .bindKernel(site -> PrimitiveKernels.combineLongs(
+                        switch (site.resultType().kind()) {
+                            case SMALLINT -> (value, count) -> (short) ((int) value << count);
+                            case INTEGER -> (value, count) -> (int) value << count;
+                            default -> (value, count) -> value << count;
+                        }));
+        FUNCTIONS
+                .declare(">>(N, int4) N for int2 int4 int8", "Arithmetic right shift.")
+                .markInfallible()
+                .bindKernel(site -> {
+                    int countMask = site.resultType().kind() == TypeKind.BIGINT ? 63 : 31;
+                    return PrimitiveKernels.combineLongs((value, count) -> value >> (count & countMask));
+                });
+    }
+
+    /** Brings fixed-scale operands to one scale, so that the kernel adds unscaled integers. */
+    private static Expression buildAddition(String symbol, List<Expression> arguments) {
+        DataType commonType =
+                Decimals.getCommonType(arguments.get(0).type(), arguments.get(1).type());
+        if (!commonType.isFixedNumeric()) {
+            return new Call(symbol, arguments, DataType.NUMERIC);
+        }
+        int scale = commonType.scale();
+        List<Expression> operands = arguments.stream()
+                .map(operand -> Coercions.coerceExpression(
+                        operand,
+                        Decimals.getExactType(Decimals.getIntegerDigits(operand.type()), scale),
+                        CoercionContext.IMPLICIT))
+                .toList();
+        return new Call(
+                symbol,
+                operands,
+                DataType.ofNumeric(Math.min(commonType.precision() + 1, DataType.MAX_PRECISION), scale));
+    }
+
+    /** Brings fixed-scale operands to their common type, so that the kernel divides unscaled integers. */
+    private static Expression buildRemainder(List<Expression> arguments) {
+        DataType type =
+                Decimals.getCommonType(arguments.get(0).type(), arguments.get(1).type());
+        return new Call(
+                "%",
+                type.isFixedNumeric()
+                        ? arguments.stream()
+                                .map(operand -> Coercions.coerceExpression(operand, type, CoercionContext.IMPLICIT))
+                                .toList()
+                        : arguments,
+                type);
+    }
+
+    private static DataType getProductType(DataType left, DataType right) {
+        return left.isFixedNumeric() && right.isFixedNumeric()
+                ? Decimals.getArithmeticType(
+                        Decimals.getIntegerDigits(left) + Decimals.getIntegerDigits(right),
+                        left.scale() + right.scale())
+                : DataType.NUMERIC;
+    }
+
+    private static ScalarKernel bindSignChange(
+            CallSite site, LongUnaryOperator longFunction, UnaryOperator<BigDecimal> boxedFunction) {
+        return site.resultType().getPhysicalType() == PhysicalType.LONG
+                ? PrimitiveKernels.mapLongs(longFunction)
+                : new RowKernel(site, true, row -> boxedFunction.apply(row.getNumeric(0)));
+    }
+}

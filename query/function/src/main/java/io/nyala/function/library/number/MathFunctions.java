@@ -1,0 +1,123 @@
+package io.nyala.function.library.number;
+
+import static io.nyala.common.SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION;
+
+import io.nyala.common.NyalaException;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.PrimitiveKernels;
+import io.nyala.function.number.DecimalMath;
+import io.nyala.function.number.Decimals;
+import io.nyala.function.number.Floats;
+import io.nyala.function.number.Integers;
+import io.nyala.function.registry.Declarations;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.type.DataType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BinaryOperator;
+import java.util.function.LongBinaryOperator;
+import org.apache.commons.numbers.core.ArithmeticUtils;
+
+/** Powers, logarithms and number theory. */
+public final class MathFunctions {
+    public static final Declarations FUNCTIONS = new Declarations();
+
+    static {
+        declareFloatPowers();
+        declareNumericPowers();
+        FUNCTIONS.declare("pi() float8", "The constant pi.").rewriteCall(_ -> new Literal(Math.PI, DataType.DOUBLE));
+        FUNCTIONS
+                .declare("random() float8", "A random value that is at least 0 and less than 1.")
+                .markVolatile()
+                .markInfallible()
+                .bindKernel(_ -> MathFunctions::generateRandomValues);
+        FUNCTIONS
+                .declare("div(numeric, numeric) numeric", "Quotient, truncated to an integer.")
+                .evaluateRows(row -> Decimals.normalizeValue(
+                        row.getNumeric(0).divide(Decimals.checkDivisor(row.getNumeric(1)), 0, RoundingMode.DOWN)));
+        FUNCTIONS
+                .declare("factorial(int8) numeric", "Factorial.")
+                .evaluateRows(row -> DecimalMath.computeFactorial(row.getLong(0)));
+        declareDivisibility(
+                "gcd", "Greatest common divisor.", ArithmeticUtils::gcd, DecimalMath::computeGreatestCommonDivisor);
+        declareDivisibility(
+                "lcm", "Least common multiple.", ArithmeticUtils::lcm, DecimalMath::computeLeastCommonMultiple);
+    }
+
+    private MathFunctions() {}
+
+    private static void declareFloatPowers() {
+        FUNCTIONS.declareFloatFunction("sqrt |/", "Square root.", value -> {
+            if (value < 0) {
+                throw new NyalaException(
+                        INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
+            }
+            return Math.sqrt(value);
+        });
+        FUNCTIONS.declareFloatFunction("cbrt ||/", "Cube root.", Math::cbrt);
+        FUNCTIONS.declareFloatFunction(
+                "exp",
+                "e raised to the argument.",
+                value -> Floats.checkRange(Math.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
+        FUNCTIONS.declareFloatFunction("ln", "Natural logarithm.", value -> {
+            DecimalMath.checkLogarithmArgument(value);
+            return Math.log(value);
+        });
+        FUNCTIONS.declareFloatFunction("log log10", "Base 10 logarithm.", value -> {
+            DecimalMath.checkLogarithmArgument(value);
+            return Math.log10(value);
+        });
+        FUNCTIONS
+                .declare("power pow ^(float8, float8) float8", "The first argument raised to the second.")
+                .bindKernel(_ -> PrimitiveKernels.combineDoubles(MathFunctions::computePower));
+    }
+
+    private static void declareNumericPowers() {
+        FUNCTIONS
+                .declare("sqrt(numeric) numeric", "Square root.")
+                .evaluateRows(row -> DecimalMath.computeSquareRoot(row.getNumeric(0)));
+        FUNCTIONS
+                .declare("exp(numeric) numeric", "e raised to the argument.")
+                .evaluateRows(row -> DecimalMath.computeExponential(row.getNumeric(0)));
+        FUNCTIONS
+                .declare("ln(numeric) numeric", "Natural logarithm.")
+                .evaluateRows(row -> DecimalMath.computeNaturalLogarithm(row.getNumeric(0)));
+        FUNCTIONS
+                .declare("log log10(numeric) numeric", "Base 10 logarithm.")
+                .evaluateRows(row -> DecimalMath.computeLogarithm(BigDecimal.TEN, row.getNumeric(0)));
+        FUNCTIONS
+                .declare(
+                        "log(numeric, numeric) numeric",
+                        "The logarithm of the second argument to the base of the first.")
+                .evaluateRows(row -> DecimalMath.computeLogarithm(row.getNumeric(0), row.getNumeric(1)));
+        FUNCTIONS
+                .declare("power pow ^(numeric, numeric) numeric", "The first argument raised to the second.")
+                .evaluateRows(row -> DecimalMath.computePower(row.getNumeric(0), row.getNumeric(1)));
+    }
+
+    private static void declareDivisibility(
+            String name, String description, LongBinaryOperator longFunction, BinaryOperator<BigDecimal> function) {
+        FUNCTIONS
+                .declare(name + "(N, N) N for int4 int8", description)
+                .bindKernel(site -> PrimitiveKernels.combineLongs((left, right) -> Integers.applyChecked(
+                        longFunction, left, right, site.resultType().kind())));
+        FUNCTIONS
+                .declare(name + "(numeric, numeric) numeric", description)
+                .evaluateRows(row -> function.apply(row.getNumeric(0), row.getNumeric(1)));
+    }
+
+    private static double computePower(double base, double exponent) {
+        if (base == 1 || (base == -1 && Double.isInfinite(exponent))) {
+            return 1;
+        }
+        DecimalMath.checkPowerArguments(base, exponent, Double.isNaN(exponent) || Math.floor(exponent) == exponent);
+        boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
+        return Floats.checkRange(Math.pow(base, exponent), hasInfinity, hasInfinity || base == 0);
+    }
+
+    private static FlatVector generateRandomValues(FlatVector[] arguments, int rowCount) {
+        return new DoubleVector(ThreadLocalRandom.current().doubles(rowCount).toArray(), null, rowCount);
+    }
+}

@@ -1,0 +1,150 @@
+package io.nyala.runtime.admission;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the queries of one coordinator. It enforces the concurrency limits of roles, and bounds the short queries that
+ * run at a time; the workers' permits bound the large ones. The role with the fewest running queries goes first.
+ * Thread-safe.
+ */
+public final class AdmissionController {
+    public static final int MAX_QUEUED_QUERY_COUNT = 500;
+    public static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(30);
+
+    /** A query that has run this long was underestimated or waits for a fault, and leaves the short lane. */
+    static final long MAX_LANE_NANOS = 100_000_000;
+
+    private static final int QUERIES_PER_PROCESSOR = 16;
+    private static final int SATURATED_QUERIES_PER_PROCESSOR = 4;
+
+    /** The admission of one query. Close it whether or not it has been granted. */
+    public final class Slot implements AutoCloseable {
+        private final int roleId;
+        private final long roleLimit;
+        private final boolean isShort;
+        private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
+        /** When it was granted, or else when its role was last at its limit. */
+        private long startNanos = clock.getNanos();
+
+        private Slot(int roleId, long roleLimit, boolean isShort) {
+            this.roleId = roleId;
+            this.roleLimit = roleLimit;
+            this.isShort = isShort;
+        }
+
+        /** Completes when the query may run, or fails with 53000. Its callbacks must not block. */
+        public CompletableFuture<Void> getGrantFuture() {
+            return grantFuture;
+        }
+
+        @Override
+        public void close() {
+            releaseSlot(this);
+        }
+    }
+
+    private final MonotonicClock clock;
+    private final int processorCount;
+    private final BooleanSupplier isClusterSaturated;
+    /** In arrival order. */
+    private final Set<Slot> waiters = new LinkedHashSet<>();
+    /** The granted slots in the short lane, oldest first. */
+    @GuardedBy("this")
+    private final SequencedSet<Slot> laneSlots = new LinkedHashSet<>();
+
+    private final Map<Integer, Integer> runningCountsByRoleId = new HashMap<>();
+
+    public AdmissionController(MonotonicClock clock, int processorCount, BooleanSupplier isClusterSaturated) {
+        this.clock = clock;
+        this.processorCount = processorCount;
+        this.isClusterSaturated = isClusterSaturated;
+    }
+
+    /** @param roleLimit the most queries of roleId that may run at a time */
+    public synchronized Slot requestSlot(int roleId, long roleLimit, boolean isShort) {
+        if (isShort
+                && waiters.size() >= MAX_QUEUED_QUERY_COUNT
+                && waiters.stream().filter(this::isWithinRoleLimit).count() >= MAX_QUEUED_QUERY_COUNT) {
+            throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
+        }
+        Slot slot = new Slot(roleId, roleLimit, isShort);
+        waiters.add(slot);
+        admitWaiters();
+        return slot;
+    }
+
+    /** Admits the waiters that the current bounds allow. Call it periodically while a query waits. */
+    public synchronized void admitWaiters() {
+        long nowNanos = clock.getNanos();
+        while (!laneSlots.isEmpty() && nowNanos - laneSlots.getFirst().startNanos > MAX_LANE_NANOS) {
+            laneSlots.removeFirst();
+        }
+        for (Slot slot = findNextWaiter(nowNanos); slot != null; slot = findNextWaiter(nowNanos)) {
+            waiters.remove(slot);
+            runningCountsByRoleId.merge(slot.roleId, 1, Integer::sum);
+            slot.startNanos = nowNanos;
+            if (slot.isShort) {
+                laneSlots.add(slot);
+            }
+            slot.grantFuture.complete(null);
+        }
+    }
+
+    public static NyalaException createOverloadError(String cause) {
+        return new NyalaException(SqlState.INSUFFICIENT_RESOURCES, "the cluster is overloaded: " + cause)
+                .withHint("Nothing was changed. Send the statement again later.");
+    }
+
+    private synchronized void releaseSlot(Slot slot) {
+        if (!waiters.remove(slot) && !slot.grantFuture.isCompletedExceptionally()) {
+            laneSlots.remove(slot);
+            runningCountsByRoleId.computeIfPresent(slot.roleId, (_, count) -> count == 1 ? null : count - 1);
+            admitWaiters();
+        }
+    }
+
+    /** Also refuses the waiters that the full lane has held for MAX_QUEUE_TIME. Waiting for a role's limit has no timeout. */
+    @GuardedBy("this")
+    private @Nullable Slot findNextWaiter(long nowNanos) {
+        if (waiters.isEmpty()) {
+            return null;
+        }
+        boolean hasCapacity = laneSlots.size() < SATURATED_QUERIES_PER_PROCESSOR * processorCount
+                || (laneSlots.size() < QUERIES_PER_PROCESSOR * processorCount && !isClusterSaturated.getAsBoolean());
+        Slot next = null;
+        for (Iterator<Slot> iterator = waiters.iterator(); iterator.hasNext(); ) {
+            Slot slot = iterator.next();
+            if (!isWithinRoleLimit(slot)) {
+                slot.startNanos = nowNanos;
+            } else if (hasCapacity || !slot.isShort) {
+                next = next == null || getRunningCount(slot) < getRunningCount(next) ? slot : next;
+            } else if (nowNanos - slot.startNanos > MAX_QUEUE_TIME.toNanos()) {
+                iterator.remove();
+                slot.grantFuture.completeExceptionally(
+                        createOverloadError("the query was queued for %d s".formatted(MAX_QUEUE_TIME.toSeconds())));
+            }
+        }
+        return next;
+    }
+
+    private boolean isWithinRoleLimit(Slot slot) {
+        return getRunningCount(slot) < slot.roleLimit;
+    }
+
+    private int getRunningCount(Slot slot) {
+        return runningCountsByRoleId.getOrDefault(slot.roleId, 0);
+    }
+}

@@ -1,0 +1,155 @@
+package io.nyala.runtime.admission;
+
+import io.nyala.execution.QueryHandle;
+import io.nyala.execution.memory.MemoryContentionException;
+import io.nyala.rpc.InboundMessage;
+import io.nyala.rpc.Registration;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.worker.NodeAssignment;
+import io.nyala.worker.proto.PermitRequest;
+import io.nyala.worker.proto.PermitResponse;
+import io.nyala.worker.proto.ResourceRequest;
+import io.nyala.worker.proto.ResourceRequest.Admission;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/** Grants this worker's permits: to attempts as they start, and to coordinators that wait for one. Thread-safe. */
+public final class PermitServer {
+    static final int ACQUIRE = 130;
+    static final int RELEASE = 131;
+
+    /** A waiting request is answered after this long at the latest, so that its sender can tell a queue from a fault. */
+    static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /** A coordinator's hold on a permit. It ends with the connection, so a coordinator that has gone holds nothing. */
+    private record Hold(CompletableFuture<Void> grantFuture, List<Registration> registrations) {}
+
+    private final RpcTransport transport;
+    private final PermitQueue queue;
+    /** By permit id. Confined to the control loop. */
+    private final Map<Long, Hold> holds = new HashMap<>();
+
+    /** Registers its message handlers with transport. */
+    public PermitServer(RpcTransport transport, long capacityBytes, int threadCount) {
+        this.transport = transport;
+        queue = new PermitQueue(capacityBytes, threadCount);
+        transport.registerHandler(ACQUIRE, this::receiveAcquire);
+        transport.registerHandler(
+                RELEASE,
+                message -> releaseHold(
+                        message.parsePayload(ResourceRequest.parser()).getPermitId()));
+    }
+
+    /**
+     * Calls starter, and holds the attempt's permit until its fragments have ended. It never waits, since the attempt may
+     * already hold permits on other workers: without a permit it fails with MemoryContentionException. A short query
+     * needs its permit only once its state has grown.
+     */
+    public QueryHandle startAttempt(NodeAssignment assignment, Supplier<QueryHandle> starter) {
+        ResourceRequest resources = assignment.resources();
+        if (resources.getAdmission() == Admission.NONE) {
+            return startWithoutPermit(resources, starter);
+        }
+        List<Integer> fragmentIds = assignment.fragments().stream()
+                .map(work -> work.fragment().id())
+                .toList();
+        long stateBytes = QueryCost.computeNodeBytes(resources, fragmentIds, assignment.nodeCounts()::get);
+        if (!QueryCost.needsPermit(resources, stateBytes, assignment.nodeCount())) {
+            return startWithoutPermit(resources, starter);
+        }
+        CompletableFuture<?> endFuture = CompletableFuture.completedFuture(null);
+        try {
+            if (!acquireWithoutWaiting(resources, stateBytes)) {
+                throw createRefusal();
+            }
+            QueryHandle handle = starter.get();
+            endFuture = handle.getCompletionFuture();
+            return handle;
+        } finally {
+            endFuture.whenComplete((_, _) -> {
+                queue.releasePermit(resources.getPermitId());
+                if (isReserved(resources.getAdmission())) {
+                    // The permit is not kept while the query's other nodes finish. A retry is granted a new one at
+                    // once.
+                    transport.getControlLoop().execute(() -> releaseHold(resources.getPermitId()));
+                }
+            });
+        }
+    }
+
+    /** Whether the coordinator waits for the permits before it starts the query. */
+    public static boolean isReserved(Admission admission) {
+        return admission == Admission.RESERVED || admission == Admission.EXCLUSIVE;
+    }
+
+    /** Returns the number of large queries that hold a permit on this worker. */
+    public int getGrantedCount() {
+        return queue.getGrantedCount();
+    }
+
+    private QueryHandle startWithoutPermit(ResourceRequest resources, Supplier<QueryHandle> starter) {
+        QueryHandle handle = starter.get();
+        handle.getGrowthFuture().thenRun(() -> admitGrownQuery(resources, handle));
+        return handle;
+    }
+
+    private void admitGrownQuery(ResourceRequest shortRequest, QueryHandle handle) {
+        ResourceRequest resources = shortRequest.toBuilder()
+                .setPermitId(ThreadLocalRandom.current().nextLong())
+                .build();
+        if (acquireWithoutWaiting(resources, 0)) {
+            handle.getCompletionFuture().whenComplete((_, _) -> queue.releasePermit(resources.getPermitId()));
+        } else {
+            queue.releasePermit(resources.getPermitId());
+            // The caller is an operator, which may hold its own locks.
+            transport.getControlLoop().execute(() -> handle.cancelQuery(createRefusal()));
+        }
+    }
+
+    /** The caller releases the permit whether or not it is granted. */
+    private boolean acquireWithoutWaiting(ResourceRequest resources, long stateBytes) {
+        return queue.acquirePermit(
+                        resources, stateBytes, isReserved(resources.getAdmission()) || !resources.getIsRestartable())
+                .isDone();
+    }
+
+    private static MemoryContentionException createRefusal() {
+        return new MemoryContentionException("out of memory: no permit for another large query is available");
+    }
+
+    private void receiveAcquire(InboundMessage message) {
+        PermitRequest request = message.parsePayload(PermitRequest.parser());
+        long permitId = request.getResources().getPermitId();
+        Hold hold = holds.get(permitId);
+        if (hold == null) {
+            hold = new Hold(
+                    queue.acquirePermit(request.getResources(), request.getStateBytes(), false), new ArrayList<>(2));
+            holds.put(permitId, hold);
+            hold.registrations().add(message.getConnection().watch());
+            hold.registrations().add(message.getConnection().addCloseListener(_ -> releaseHold(permitId)));
+        }
+        CompletableFuture<Boolean> answer = hold.grantFuture().thenApply(_ -> true);
+        if (!answer.isDone() && request.getMayWait()) {
+            transport.getControlLoop().schedule(POLL_INTERVAL, () -> answer.complete(false));
+        } else if (answer.complete(false)) {
+            releaseHold(permitId);
+        }
+        message.respondWhenComplete(answer.thenApply(
+                isGranted -> PermitResponse.newBuilder().setIsGranted(isGranted).build()));
+    }
+
+    private void releaseHold(long permitId) {
+        transport.getControlLoop().checkInLoop();
+        Hold hold = holds.remove(permitId);
+        if (hold != null) {
+            hold.registrations().forEach(Registration::close);
+            queue.releasePermit(permitId);
+        }
+    }
+}

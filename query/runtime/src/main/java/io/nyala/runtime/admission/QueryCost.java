@@ -1,0 +1,155 @@
+package io.nyala.runtime.admission;
+
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.ScanFiles;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.runtime.setting.RoleLimit;
+import io.nyala.worker.proto.ResourceRequest;
+import io.nyala.worker.proto.ResourceRequest.Admission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * What the optimizer's estimates say about the size of a query. A wrong estimate costs time, never the result.
+ *
+ * @param rowCount the rows that the query scans or passes between operators
+ * @param expressionRowCount the ExpressionCost of the query
+ * @param fragmentStateBytes by fragment id, the state over all nodes of the fragment
+ */
+public record QueryCost(double rowCount, double expressionRowCount, List<Long> fragmentStateBytes) {
+    private static final double LARGE_ROW_COUNT = 20e6;
+    private static final long LARGE_STATE_BYTES = 16 << 20;
+    private static final int NODE_SHARE_DIVISOR = 4;
+    private static final int WRITE_COPY_COUNT = 5;
+    private static final double ROW_OVERHEAD_BYTES = 24;
+    private static final double VALUE_BYTES = 16;
+    private static final double MAX_STATE_BYTES = 1e15;
+
+    public static QueryCost estimateCost(PlannedQuery query) {
+        double rowCount = 0;
+        for (ScanFiles scan : query.scans()) {
+            rowCount += countRows(scan);
+        }
+        double expressionRowCount = 0;
+        List<Long> fragmentStateBytes = new ArrayList<>();
+        for (Fragment fragment : query.plan().fragments()) {
+            double stateBytes = 0;
+            for (PlanNode node : PlanTraversal.listNodes(fragment.root())) {
+                rowCount += query.estimatedRowCounts().getOrDefault(node, 0.0);
+                expressionRowCount += estimateExpressionCost(query, node);
+                stateBytes += switch (node) {
+                    case PlanNode.Aggregate aggregate
+                    when aggregate.step() != PlanNode.AggregateStep.PARTIAL -> estimateBytes(query, node);
+                    case PlanNode.Join join -> estimateBytes(query, join.right());
+                    case PlanNode.Sort sort -> estimateBytes(query, sort.input());
+                    case PlanNode.Window window -> estimateBytes(query, window.input());
+                    case PlanNode.TableWrite write -> addWriteBuffers(estimateBytes(query, write.input()));
+                    default -> 0;
+                };
+            }
+            fragmentStateBytes.add(
+                    (long) Math.min(MAX_STATE_BYTES, Math.max(stateBytes, (double) fragment.estimatedInputBytes())));
+        }
+        return new QueryCost(rowCount, expressionRowCount, fragmentStateBytes);
+    }
+
+    /** Returns the estimated state on a node that runs fragmentIds. nodeCounts gives the nodes of a fragment id. */
+    public static long computeNodeBytes(
+            ResourceRequest resources, List<Integer> fragmentIds, IntUnaryOperator nodeCounts) {
+        long byteCount = fragmentIds.stream()
+                .mapToLong(
+                        fragmentId -> resources.getFragmentStateBytes(fragmentId) / nodeCounts.applyAsInt(fragmentId))
+                .sum();
+        return resources.getMemoryLimitBytes() == 0 ? byteCount : Math.min(byteCount, resources.getMemoryLimitBytes());
+    }
+
+    /**
+     * Whether a node with stateBytes needs a permit from the start. A large query is short on a node that only scans a
+     * small share, and permits on hundreds of such nodes would make wide queries wait for each other.
+     *
+     * @param nodeCount the nodes of the attempt
+     */
+    public static boolean needsPermit(ResourceRequest resources, long stateBytes, int nodeCount) {
+        return resources.getAdmission() == Admission.EXCLUSIVE
+                || resources.getIsUnderestimated()
+                || stateBytes >= LARGE_STATE_BYTES / NODE_SHARE_DIVISOR
+                || (double) resources.getRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
+    }
+
+    /**
+     * Whether the query runs in the long lane from its start. Expressions count here but not for permits, since they hold
+     * no memory, and since a dictionary or a selective filter can make their estimate far too high.
+     *
+     * @param nodeCount the nodes of the attempt
+     */
+    public static boolean isBackground(ResourceRequest resources, int nodeCount) {
+        return PermitServer.isReserved(resources.getAdmission())
+                || (double) resources.getExpressionRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
+    }
+
+    public boolean isLarge() {
+        return rowCount + expressionRowCount >= LARGE_ROW_COUNT || hasLargeData();
+    }
+
+    private boolean hasLargeData() {
+        long stateBytes = 0;
+        for (long byteCount : fragmentStateBytes) {
+            stateBytes += byteCount;
+        }
+        return rowCount >= LARGE_ROW_COUNT || stateBytes >= LARGE_STATE_BYTES;
+    }
+
+    /** @param admission NONE for a request without estimates, which keeps the start message of a short query small */
+    public ResourceRequest createRequest(Role role, Admission admission, boolean isRestartable) {
+        long limitBytes = RoleLimit.QUERY_MEMORY.getValue(role);
+        ResourceRequest.Builder request = ResourceRequest.newBuilder()
+                .setRoleId(role.id())
+                .setIsRestartable(isRestartable)
+                .setMemoryLimitBytes(limitBytes == Long.MAX_VALUE ? 0 : limitBytes);
+        if (admission != Admission.NONE) {
+            request.setAdmission(admission)
+                    .setPermitId(ThreadLocalRandom.current().nextLong())
+                    .setRowCount((long) rowCount)
+                    .setExpressionRowCount((long) expressionRowCount)
+                    .setIsUnderestimated(admission != Admission.OPTIMISTIC && !hasLargeData())
+                    .setSizeClass((int) Math.log10(Math.clamp(rowCount, 1, 1e18)))
+                    .addAllFragmentStateBytes(fragmentStateBytes);
+        }
+        return request.build();
+    }
+
+    private static double countRows(ScanFiles scan) {
+        double rowCount = 0;
+        for (DataFile file : scan.files()) {
+            rowCount += (double) file.rowCount();
+        }
+        return rowCount;
+    }
+
+    private static double estimateExpressionCost(PlannedQuery query, PlanNode node) {
+        if (node instanceof PlanNode.TableScan scan) {
+            int cost = ExpressionCost.estimateCost(scan);
+            return cost == 0 ? 0 : cost * countRows(query.scans().get(scan.scanId()));
+        }
+        return node instanceof PlanNode.Unary unary
+                ? ExpressionCost.estimateCost(unary)
+                        * query.estimatedRowCounts().getOrDefault(unary.input(), 0.0)
+                : 0;
+    }
+
+    /** A write holds its rows several times over: as input, decoded, buffered and encoded. */
+    private static double addWriteBuffers(double rowBytes) {
+        return rowBytes + Math.min(WRITE_COPY_COUNT * rowBytes, LARGE_STATE_BYTES);
+    }
+
+    private static double estimateBytes(PlannedQuery query, PlanNode node) {
+        return query.estimatedRowCounts().getOrDefault(node, 0.0)
+                * (ROW_OVERHEAD_BYTES + VALUE_BYTES * node.getOutputColumns().size());
+    }
+}

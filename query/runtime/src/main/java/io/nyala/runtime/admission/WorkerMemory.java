@@ -1,0 +1,62 @@
+package io.nyala.runtime.admission;
+
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.worker.exchange.ExchangeMemory;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The quotas that the buffers outside operators have in a worker's one memory pool. docs/memory.md lists them.
+ *
+ * @param inboxes received rows; it is not enforced, but sizes the credit windows
+ * @param results spooled results, beyond which they go to disk
+ * @param messages large protocol messages, which wait for it
+ * @param statements the syntax trees of large statements, which wait for it
+ * @param sessions prepared statements and buffered inserts
+ * @param decoders the input that running COPY statements are decoding; beyond it they do not read ahead
+ * @param caches Parquet footers and the checksums of imported files; it is not enforced, since each cache bounds itself
+ */
+public record WorkerMemory(
+        MemoryQuota inboxes,
+        MemoryQuota results,
+        MemoryQuota messages,
+        MemoryQuota statements,
+        MemoryQuota sessions,
+        MemoryQuota decoders,
+        MemoryQuota caches) {
+    public static WorkerMemory createQuotas(MemoryPool pool) {
+        long poolBytes = pool.getLimitBytes();
+        return new WorkerMemory(
+                new MemoryQuota(pool, "inboxes", poolBytes / 16),
+                new MemoryQuota(pool, "results", poolBytes / 8),
+                new MemoryQuota(pool, "messages", poolBytes / 8),
+                new MemoryQuota(pool, "statements", poolBytes / 2),
+                new MemoryQuota(pool, "sessions", poolBytes / 8),
+                new MemoryQuota(pool, "decoders", poolBytes / 8),
+                new MemoryQuota(pool, "caches", poolBytes));
+    }
+
+    /** Returns the bytes in use by quota name. */
+    public Map<String, Long> getUsedBytes() {
+        return Stream.of(inboxes, results, messages, statements, sessions, decoders, caches)
+                .collect(Collectors.toMap(MemoryQuota::getName, MemoryQuota::getUsedBytes));
+    }
+
+    /** The queries that run on this worker divide the quota of the inboxes. Their receivers are assumed to be alike. */
+    public ExchangeMemory createExchangeMemory(IntSupplier queryCount) {
+        return new ExchangeMemory() {
+            @Override
+            public void addBytes(long deltaBytes) {
+                inboxes.addBytes(deltaBytes);
+            }
+
+            @Override
+            public long getInboxBytes() {
+                return Math.min(inboxes.getLimitBytes() / (1 + queryCount.getAsInt()), MAX_INBOX_BYTES);
+            }
+        };
+    }
+}

@@ -1,0 +1,346 @@
+package io.nyala.runtime.attempt;
+
+import io.netty.buffer.ByteBuf;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Registration;
+import io.nyala.runtime.admission.LoadMeter;
+import io.nyala.runtime.history.AttemptProfile;
+import io.nyala.runtime.history.AttemptProfile.NodeProfile;
+import io.nyala.runtime.schedule.Exclusions;
+import io.nyala.runtime.schedule.Participant;
+import io.nyala.runtime.schedule.Schedule;
+import io.nyala.runtime.spool.ResultSpool;
+import io.nyala.worker.Failures;
+import io.nyala.worker.exchange.MessageTypes;
+import io.nyala.worker.proto.AttemptReference;
+import io.nyala.worker.proto.Failure;
+import io.nyala.worker.proto.NodeReport;
+import io.nyala.worker.proto.NodeStatistics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's side of one whole attempt. It succeeds when the root fragment ends, since a stream ends only if its
+ * sender succeeded. Until then it watches every node that has not completed. Confined to the query's event queue, except
+ * for the methods that post an event.
+ */
+final class Attempt {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
+    private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
+    /** With less work than this on each node, an attempt overtakes the heavy queries that raise the loads. */
+    private static final double CHEAP_WORK_NANOS = 15e6;
+
+    private static final double MAX_CHEAP_TAIL_FACTOR = 2;
+
+    /** @param reporter the node that observed the failure */
+    record Outcome(@Nullable Failure failure, WorkerInfo reporter) {}
+
+    private static final class Node {
+        final WorkerInfo worker;
+        final List<Registration> registrations = new ArrayList<>(2);
+
+        @Nullable
+        Connection connection;
+
+        @Nullable
+        NodeProfile profile;
+
+        /** The figures of the last answer to a probe. */
+        @Nullable
+        NodeProfile sample;
+
+        long probedNanos;
+        long sentNanos;
+        boolean isComplete;
+
+        Node(WorkerInfo worker) {
+            this.worker = worker;
+        }
+    }
+
+    private final long attemptId;
+    private final long writeId;
+    private final ResultSpool spool;
+    private final AttemptRuntime runtime;
+    private final QueryEnvironment environment;
+    private final QueryRequest request;
+    private final Schedule schedule;
+    private final List<Node> nodes;
+    private final LatenessDetector lateness;
+    private final StartEncoder encoder;
+    private final ScanTracker scans;
+    private final BackupScans backups;
+    private final long startNanos;
+    private Registration reportRoute = () -> {};
+    /** The divisor of elapsed times in lateness checks: 1 in an idle cluster, and more under load, to delay hedging. */
+    private final double tailFactor;
+
+    private @Nullable Outcome outcome;
+    private long dispatchNanos;
+    private long executionNanos;
+    private long pausedNanos;
+
+    Attempt(
+            AttemptRuntime runtime,
+            QueryEnvironment environment,
+            QueryRequest request,
+            Schedule schedule,
+            long writeId) {
+        this.attemptId = environment.random().nextLong();
+        this.runtime = runtime;
+        this.environment = environment;
+        this.request = request;
+        this.schedule = schedule;
+        this.writeId = writeId;
+        this.spool = environment.spoolFactory().get();
+        this.startNanos = runtime.getNanos();
+        this.encoder = new StartEncoder(attemptId, writeId, environment.queryId(), request, schedule);
+        this.scans = new ScanTracker(runtime.getTailFactor());
+        this.backups = new BackupScans(runtime, environment, request, schedule, encoder, attemptId);
+        boolean isCheap = schedule.participants().stream().allMatch(node -> node.getWorkNanos() < CHEAP_WORK_NANOS);
+        this.tailFactor = Math.min(runtime.getTailFactor(), isCheap ? MAX_CHEAP_TAIL_FACTOR : Double.MAX_VALUE);
+        this.nodes = schedule.participants().stream()
+                .map(participant -> new Node(participant.getWorker()))
+                .toList();
+        this.lateness = new LatenessDetector(schedule.participants().stream()
+                .mapToDouble(Participant::getWorkNanos)
+                .toArray());
+    }
+
+    /** Returns null while the attempt is running. */
+    @Nullable
+    Outcome getOutcome() {
+        return outcome;
+    }
+
+    WorkerInfo getWorker(int nodeIndex) {
+        return nodes.get(nodeIndex).worker;
+    }
+
+    long getWriteId() {
+        return writeId;
+    }
+
+    ResultSpool getSpool() {
+        return spool;
+    }
+
+    /** Sends every start message without waiting for any reply, and then starts the local fragments. */
+    void dispatchFragments() {
+        reportRoute = runtime.registerAttempt(attemptId, this);
+        for (int nodeIndex = 1; nodeIndex < nodes.size() && outcome == null; nodeIndex++) {
+            sendStart(nodes.get(nodeIndex), encoder.encodeStart(nodeIndex));
+            Participant participant = schedule.participants().get(nodeIndex);
+            if (participant.getReplaceableWorkNanos() > 0) {
+                scans.addScan(nodeIndex, participant.getReplaceableWorkNanos(), getElapsedNanos());
+                runtime.getBackupBudget().recordWork(BackupScans.getCostNanos(participant, 1));
+            }
+        }
+        dispatchNanos = getElapsedNanos();
+        if (outcome == null) {
+            nodes.getFirst().sentNanos = dispatchNanos;
+            runtime.getHost().startLocally(encoder.createLocalAssignment(), spool, runtime::receiveReport);
+        }
+    }
+
+    /** Thread-safe. */
+    void postReport(NodeReport report) {
+        long elapsedNanos = getElapsedNanos();
+        environment
+                .events()
+                .postEvent(
+                        () -> handleReport(report, elapsedNanos),
+                        report.hasFailure()
+                                || report.getNodeIndex() == 0
+                                || request.options().isProfiled());
+    }
+
+    /** Fails the attempt if view marks a node that it still needs as dead. Thread-safe. */
+    void postView(MembershipView view) {
+        for (Node node : nodes.subList(1, nodes.size())) {
+            if (view.isDead(node.worker.name(), node.worker.incarnation())) {
+                environment.events().postEvent(() -> failNode(node, createDeathError()), true);
+            }
+        }
+    }
+
+    /** Excludes a pause of this process from the time by which nodes are judged. */
+    void recordPause(long nanos) {
+        pausedNanos += nanos;
+    }
+
+    /** Gives the files of each late node also to other replicas, outside exclusions. */
+    void startDueBackups(Exclusions exclusions) {
+        List<Integer> lateIndexes = scans.takeLateNodes(getElapsedNanos() - pausedNanos);
+        if (lateIndexes.isEmpty()
+                || LoadMeter.isClusterSaturated(runtime.getMembership().getView())) {
+            return;
+        }
+        Exclusions backupExclusions = exclusions.createCopy();
+        for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
+            if (scans.isPending(nodeIndex)) {
+                backupExclusions.avoidWorker(getWorker(nodeIndex).name());
+            }
+        }
+        for (int nodeIndex : lateIndexes) {
+            backups.startGroup(nodeIndex, backupExclusions.createCopy());
+            runtime.getMembership().checkLatePeer(getWorker(nodeIndex));
+        }
+    }
+
+    /** Probes the nodes that are due, and returns those that are late. */
+    LatenessDetector.LateNodes checkLateness() {
+        lateness.takeDueProbes(getLatenessNanos(getElapsedNanos())).forEach(this::sendProbe);
+        return lateness.findLateNodes(
+                getLatenessNanos(getElapsedNanos()),
+                nodeIndex -> runtime.isFlagged(getWorker(nodeIndex).name()));
+    }
+
+    /** Once per SAMPLE_INTERVAL_NANOS, returns the figures received so far, and asks the running nodes for new ones. */
+    Optional<AttemptProfile> pollProgress() {
+        long elapsedNanos = getElapsedNanos();
+        if (outcome != null || elapsedNanos - executionNanos < SAMPLE_INTERVAL_NANOS) {
+            return Optional.empty();
+        }
+        executionNanos = elapsedNanos;
+        recordSample(nodes.getFirst(), runtime.getHost().getStatistics(createReference()));
+        for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
+            Node node = nodes.get(nodeIndex);
+            if (node.profile == null && elapsedNanos - node.probedNanos >= SAMPLE_INTERVAL_NANOS) {
+                sendProbe(nodeIndex);
+            }
+        }
+        return Optional.of(getProfile());
+    }
+
+    boolean hasAllStatistics() {
+        return nodes.stream().allMatch(node -> node.profile != null);
+    }
+
+    AttemptProfile getProfile() {
+        List<NodeProfile> profiles = new ArrayList<>(nodes.size());
+        for (Node node : nodes) {
+            if (node.profile != null) {
+                profiles.add(node.profile);
+            } else if (node.sample != null) {
+                profiles.add(node.sample);
+            }
+        }
+        return new AttemptProfile(
+                nodes.size(), dispatchNanos, executionNanos, profiles, backups.getScanCount(), backups.getCpuNanos());
+    }
+
+    /** Cancels whatever still runs, without waiting. The spool stays open. */
+    void releaseNodes() {
+        reportRoute.close();
+        for (Node node : nodes) {
+            if (!node.isComplete && node.connection != null) {
+                node.connection.send(MessageTypes.CANCEL, createReference());
+            }
+            completeNode(node);
+        }
+        backups.cancelScans();
+        runtime.getHost().cancelAttempt(createReference());
+    }
+
+    private void sendStart(Node node, ByteBuf payload) {
+        node.sentNanos = getElapsedNanos();
+        Connection connection = runtime.sendStart(node.worker, payload, environment.queryId());
+        if (connection == null) {
+            failNode(node, createDeathError());
+            return;
+        }
+        node.connection = connection;
+        node.registrations.add(connection.watch());
+        node.registrations.add(connection.addCloseListener(
+                cause -> environment.events().postEvent(() -> failNode(node, cause), true)));
+    }
+
+    private void handleReport(NodeReport report, long elapsedNanos) {
+        if (report.getBackupId() != 0) {
+            if (backups.recordReport(report, elapsedNanos)) {
+                scans.recordReplacement(report.getNodeIndex());
+                if (schedule.replaceableFragmentIds()
+                        .containsAll(schedule.participants()
+                                .get(report.getNodeIndex())
+                                .getFragmentIds())) {
+                    lateness.recordReplacement(report.getNodeIndex(), getLatenessNanos(elapsedNanos));
+                }
+            }
+            return;
+        }
+        Node node = nodes.get(report.getNodeIndex());
+        if (report.hasStatistics() || report.getAreScansDelivered()) {
+            scans.recordDelivery(report.getNodeIndex(), elapsedNanos - pausedNanos);
+        }
+        if (report.hasStatistics()) {
+            long arrivalNanos = elapsedNanos - report.getStatistics().getElapsedNanos();
+            node.profile = new NodeProfile(node.worker.name(), arrivalNanos, report.getStatistics());
+            runtime.getLatencies().recordLatency(node.worker.name(), arrivalNanos - node.sentNanos - pausedNanos);
+            lateness.recordFinish(report.getNodeIndex(), getLatenessNanos(elapsedNanos));
+        }
+        if (report.getIsComplete()) {
+            completeNode(node);
+        }
+        if (outcome == null && report.hasFailure()) {
+            outcome = new Outcome(report.getFailure(), node.worker);
+        } else if (outcome == null && report.getNodeIndex() == 0 && report.hasStatistics()) {
+            executionNanos = elapsedNanos;
+            outcome = new Outcome(null, node.worker);
+        }
+    }
+
+    private static void completeNode(Node node) {
+        node.isComplete = true;
+        node.registrations.forEach(Registration::close);
+        node.registrations.clear();
+    }
+
+    private void failNode(Node node, NyalaException cause) {
+        if (outcome == null && !node.isComplete) {
+            outcome = new Outcome(Failures.createFailure(Failure.Kind.NODE, node.worker.name(), cause), node.worker);
+        }
+    }
+
+    private void sendProbe(int nodeIndex) {
+        nodes.get(nodeIndex).probedNanos = getElapsedNanos();
+        Objects.requireNonNull(nodes.get(nodeIndex).connection)
+                .request(MessageTypes.PROBE, createReference(), NodeStatistics.parser(), PROBE_TIMEOUT)
+                .thenAccept(statistics ->
+                        environment.events().postEvent(() -> recordProgress(nodeIndex, statistics), false));
+    }
+
+    private static void recordSample(Node node, NodeStatistics statistics) {
+        node.sample = new NodeProfile(node.worker.name(), node.sentNanos, statistics);
+    }
+
+    private void recordProgress(int nodeIndex, NodeStatistics statistics) {
+        recordSample(nodes.get(nodeIndex), statistics);
+        lateness.recordProgress(nodeIndex, getLatenessNanos(getElapsedNanos()), statistics.getAreScansFinished(), (long)
+                ((double) statistics.getQueuedNanos() / tailFactor));
+    }
+
+    private long getElapsedNanos() {
+        return runtime.getNanos() - startNanos;
+    }
+
+    private long getLatenessNanos(long elapsedNanos) {
+        return (long) ((double) (elapsedNanos - pausedNanos) / tailFactor);
+    }
+
+    private AttemptReference createReference() {
+        return AttemptReference.newBuilder().setAttemptId(attemptId).build();
+    }
+
+    private static NyalaException createDeathError() {
+        return new NyalaException(SqlState.CONNECTION_FAILURE, "it is marked dead");
+    }
+}

@@ -1,0 +1,19 @@
+package io.nyala.runtime.attempt;
+
+import io.nyala.runtime.spool.ResultSpool;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the supervisor of one query takes from its caller.
+ *
+ * @param spoolFactory creates the holder of an attempt's result
+ * @param writeAborter aborts the write id of an attempt that was discarded
+ */
+public record QueryEnvironment(
+        String queryId,
+        EventQueue events,
+        RandomGenerator random,
+        Supplier<ResultSpool> spoolFactory,
+        LongConsumer writeAborter) {}

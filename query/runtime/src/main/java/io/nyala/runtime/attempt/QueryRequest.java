@@ -1,0 +1,73 @@
+package io.nyala.runtime.attempt;
+
+import io.nyala.function.EvaluationContext;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.runtime.cache.CachedAggregates;
+import io.nyala.worker.proto.ResourceRequest;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+
+/**
+ * A planned statement with the snapshot that it was planned on, which all its attempts share.
+ *
+ * @param replicaConfirmations whether a worker has confirmed its replica of a file since it started
+ * @param writeOpener returns a new write id for each attempt of a write
+ */
+public record QueryRequest(
+        PlannedQuery query,
+        MetadataSnapshot snapshot,
+        BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
+        EvaluationContext context,
+        RunOptions options,
+        LongSupplier writeOpener,
+        ResourceRequest resources,
+        CachedAggregates cachedAggregates) {
+    /** Creates a request that has not been through admission. */
+    public QueryRequest(
+            PlannedQuery query,
+            MetadataSnapshot snapshot,
+            BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
+            EvaluationContext context,
+            RunOptions options,
+            LongSupplier writeOpener) {
+        this(
+                query,
+                snapshot,
+                replicaConfirmations,
+                context,
+                options,
+                writeOpener,
+                ResourceRequest.getDefaultInstance(),
+                CachedAggregates.NONE);
+    }
+
+    QueryRequest withResources(ResourceRequest newResources) {
+        return new QueryRequest(
+                query, snapshot, replicaConfirmations, context, options, writeOpener, newResources, cachedAggregates);
+    }
+
+    QueryRequest withCachedAggregates(CachedAggregates aggregates) {
+        return new QueryRequest(
+                query, snapshot, replicaConfirmations, context, options, writeOpener, resources, aggregates);
+    }
+
+    /** Whether second attempts and backup scans may run beside the first attempt. */
+    boolean allowsRepeatedWork() {
+        return options.isHedgingEnabled() && options.maxAttemptCount() > 1 && !isWrite();
+    }
+
+    boolean isWrite() {
+        for (Fragment fragment : query.plan().fragments()) {
+            if (PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,16 @@
+package io.nyala.runtime.attempt;
+
+import io.nyala.runtime.history.AttemptProfile;
+import io.nyala.runtime.spool.ResultSpool;
+
+/**
+ * The outcome of a successful attempt. The caller closes it after reading the rows.
+ *
+ * @param writeId the open write that holds the files of a TableWrite, which the caller commits or aborts; otherwise 0
+ */
+public record QueryResult(ResultSpool rows, long writeId, AttemptProfile profile) implements AutoCloseable {
+    @Override
+    public void close() {
+        rows.close();
+    }
+}

@@ -1,0 +1,169 @@
+package io.nyala.runtime.attempt;
+
+import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.execution.ExecutionEngine;
+import io.nyala.execution.QueryShare;
+import io.nyala.execution.cache.AggregateCache;
+import io.nyala.execution.cache.QueryCache;
+import io.nyala.execution.compile.FragmentAssignment;
+import io.nyala.health.MembershipService;
+import io.nyala.health.MembershipView;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.access.Role;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.runtime.admission.AdmissionController;
+import io.nyala.runtime.admission.CongestionMonitor;
+import io.nyala.runtime.admission.LoadMeter;
+import io.nyala.runtime.admission.PermitServer;
+import io.nyala.runtime.admission.QueryCost;
+import io.nyala.runtime.admission.WorkerMemory;
+import io.nyala.runtime.history.TrackedQuery;
+import io.nyala.runtime.spool.SpoolDirectory;
+import io.nyala.worker.FragmentHost;
+import io.nyala.worker.HostServices;
+import io.nyala.worker.NodeAssignment;
+import io.nyala.worker.exchange.ExchangeService;
+import io.nyala.worker.proto.ResourceRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Admits planned statements and runs them on the cluster. It also hosts this worker's fragments of all coordinators. */
+public final class QueryRunner {
+    /** The catalog keeps removed files for longer than this, so a pinned snapshot stays readable. */
+    public static final Duration MAX_QUERY_TIME = Duration.ofHours(1);
+
+    /** Until a worker has run this many attempts, cold code can congest a cluster at a rate that it then sustains. */
+    private static final int COLD_START_COUNT = 200;
+
+    private final MembershipService membership;
+    private final MetadataService metadata;
+    private final LoadMeter loadMeter;
+    private final FragmentHost host;
+    private final AttemptRuntime runtime;
+    private final SpoolDirectory spools;
+    private final QueryCache cache;
+    private final PermitServer permits;
+    private final AdmittedQuery.Services admissionServices;
+    private final CongestionMonitor congestion = new CongestionMonitor(MonotonicClock.SYSTEM);
+
+    /** Registers its message handlers with transport, and the worker's load figure with membership. */
+    public QueryRunner(
+            RpcTransport transport,
+            MembershipService membership,
+            MetadataService metadata,
+            ExecutionEngine engine,
+            WorkerMemory memory,
+            SpoolDirectory spools) {
+        int processorCount = Runtime.getRuntime().availableProcessors();
+        this.membership = membership;
+        this.metadata = metadata;
+        this.loadMeter = new LoadMeter(MonotonicClock.SYSTEM, processorCount);
+        this.permits = new PermitServer(transport, engine.getMemoryLimitBytes(), engine.getThreadCount());
+        this.cache = new QueryCache(engine.getMemoryPool());
+        this.host = new FragmentHost(new HostServices(
+                transport,
+                (fragments, assignment) -> permits.startAttempt(
+                        assignment,
+                        () -> engine.startQuery(
+                                attachCache(fragments, assignment), assignment.context(), getShare(assignment))),
+                new ExchangeService(transport, memory.createExchangeMemory(engine::getRunningQueryCount)),
+                loadMeter::recordDemand,
+                Thread::startVirtualThread));
+        this.runtime = new AttemptRuntime(transport, membership, host, processorCount);
+        this.spools = spools;
+        AdmissionController admission = new AdmissionController(
+                MonotonicClock.SYSTEM, processorCount, () -> LoadMeter.isClusterSaturated(membership.getView()));
+        this.admissionServices = new AdmittedQuery.Services(
+                transport, runtime, admission, congestion, new AtomicInteger(), engine.getMemoryLimitBytes());
+        membership.setLoadSupplier(this::updateLoads);
+    }
+
+    /** Blocks until one attempt has succeeded as a whole, or throws NyalaException. query receives the statistics. */
+    public QueryResult runQuery(QueryRequest request, TrackedQuery query) {
+        query.recordProgress(request.query().plan(), null);
+        QueryThread thread = new QueryThread(query);
+        QueryEnvironment environment = new QueryEnvironment(
+                query.getQueryId(), thread, ThreadLocalRandom.current(), spools::createSpool, metadata::abortWrite);
+        // The current snapshot has the current limits.
+        int roleId = query.getInfo().getRoleId();
+        Role role = metadata.getSnapshot()
+                .findRole(roleId)
+                .or(() -> request.snapshot().findRole(roleId))
+                .orElseThrow(() -> new NyalaException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
+        QueryResult result = new CachedQuery(cache, spools, query)
+                .runQuery(
+                        request,
+                        uncached -> new AdmittedQuery(admissionServices, environment, thread, query, role)
+                                .runQuery(uncached));
+        query.updateInfo(info -> info.setResultRowCount(result.rows().getRowCount()));
+        query.recordSuccess(request.query().plan(), result.profile());
+        return result;
+    }
+
+    /** Returns the number of attempts, of any coordinator, that have fragments on this worker. */
+    public int getHostedAttemptCount() {
+        return host.getAttemptCount();
+    }
+
+    public long getCacheBytes() {
+        return cache.getUsedBytes();
+    }
+
+    public int getPermitCount() {
+        return permits.getGrantedCount();
+    }
+
+    public SpoolDirectory getSpools() {
+        return spools;
+    }
+
+    public long getReceivedStartCount() {
+        return host.getReceivedStartCount();
+    }
+
+    /** Whether this worker has run enough attempts of other coordinators for its common kernels to be compiled. */
+    public boolean isWarm() {
+        return host.getReceivedStartCount() >= COLD_START_COUNT;
+    }
+
+    public int getOpenStreamCount() {
+        return host.getOpenStreamCount();
+    }
+
+    public int getQueuedQueryCount() {
+        return admissionServices.queuedCount().get();
+    }
+
+    private List<FragmentAssignment> attachCache(List<FragmentAssignment> fragments, NodeAssignment assignment) {
+        AggregateCache aggregates = new AggregateCache(cache, assignment.aggregateKeys());
+        return assignment.aggregateKeys().isEmpty()
+                ? fragments
+                : fragments.stream()
+                        .map(fragment -> fragment.withCache(aggregates))
+                        .toList();
+    }
+
+    private static QueryShare getShare(NodeAssignment assignment) {
+        ResourceRequest resources = assignment.resources();
+        return new QueryShare(
+                resources.getRoleId(),
+                QueryCost.isBackground(resources, assignment.nodeCount()),
+                resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes());
+    }
+
+    /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each heartbeat. */
+    private int updateLoads() {
+        MembershipView view = membership.getView();
+        if (isWarm()) {
+            congestion.recordView(view);
+        }
+        runtime.recordLoads(view);
+        host.meterDemand();
+        return loadMeter.readLoad();
+    }
+}

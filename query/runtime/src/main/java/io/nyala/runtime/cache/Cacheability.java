@@ -1,0 +1,73 @@
+package io.nyala.runtime.cache;
+
+import io.nyala.function.expression.Expression;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.optimizer.tree.NodeExpressions;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Decides which plans depend on nothing but their files, their literals and the time zone. */
+final class Cacheability {
+    private static final Set<TypeKind> DATE_TIME_KINDS =
+            Set.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+    private Cacheability() {}
+
+    /** Whether an earlier output of root is a valid output now, given equal files and equal rows from other fragments. */
+    static boolean isRepeatable(PlanNode root) {
+        return !PlanTraversal.containsNode(root, node -> switch (node) {
+            case PlanNode.VirtualScan _, PlanNode.TableWrite _ -> true;
+            case PlanNode.Unnest unnest when unnest.calls().stream().anyMatch(Cacheability::canReadClock) -> true;
+            default -> NodeExpressions.containsExpression(node, Cacheability::hasHiddenInput);
+        });
+    }
+
+    private static boolean hasHiddenInput(Expression expression) {
+        return !(expression instanceof Expression.Column)
+                && (FunctionRegistry.isVolatile(expression)
+                        || FunctionRegistry.requiresCoordinator(expression)
+                        || canReadClock(expression));
+    }
+
+    /** Besides now() and its variants, which have no arguments, parsing reads the clock for text such as 'today'. */
+    private static boolean canReadClock(Expression expression) {
+        boolean isReader = containsDateTime(expression.type())
+                && switch (expression) {
+                    case Expression.Cast cast ->
+                        containsType(cast.operand().type(), type -> type.getPhysicalType() == PhysicalType.BYTES);
+                    case Expression.Call call -> call.arguments().isEmpty() || containsJson(call.arguments());
+                    default -> false;
+                };
+        for (Expression child : expression.getChildren()) {
+            isReader = isReader || canReadClock(child);
+        }
+        return isReader;
+    }
+
+    private static boolean canReadClock(PlanNode.SetCall call) {
+        return containsJson(call.arguments())
+                && call.outputs().stream().anyMatch(output -> containsDateTime(output.type()));
+    }
+
+    private static boolean containsJson(List<Expression> arguments) {
+        return arguments.stream().anyMatch(argument -> argument.type().kind().isJson());
+    }
+
+    private static boolean containsDateTime(DataType root) {
+        return containsType(root, type -> DATE_TIME_KINDS.contains(type.kind()));
+    }
+
+    private static boolean containsType(DataType root, Predicate<DataType> predicate) {
+        boolean isFound = predicate.test(root);
+        for (DataType child : root.children()) {
+            isFound = isFound || containsType(child, predicate);
+        }
+        return isFound;
+    }
+}

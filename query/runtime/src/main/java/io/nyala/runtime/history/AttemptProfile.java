@@ -1,0 +1,136 @@
+package io.nyala.runtime.history;
+
+import io.nyala.execution.buffer.SpillableRows;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanPrinter;
+import io.nyala.runtime.proto.QueryInfo;
+import io.nyala.worker.proto.FragmentProfile;
+import io.nyala.worker.proto.NodeStatistics;
+import io.nyala.worker.proto.OperatorProfile;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Where the time of an attempt went. As plan annotations, it is the body of EXPLAIN ANALYZE.
+ *
+ * @param nodes the participants that had reported when the attempt ended
+ */
+public record AttemptProfile(
+        int nodeCount,
+        long dispatchNanos,
+        long executionNanos,
+        List<NodeProfile> nodes,
+        int backupScanCount,
+        long backupCpuNanos)
+        implements PlanPrinter.Annotations {
+    /**
+     * @param arrivalNanos when the node received its start message, from the start of dispatch. It includes the
+     *     report's way back, so it is an upper bound
+     */
+    public record NodeProfile(String workerName, long arrivalNanos, NodeStatistics statistics) {
+        long getStartNanos() {
+            return arrivalNanos + statistics.getLastStartNanos();
+        }
+
+        long getScanEndNanos() {
+            return arrivalNanos + statistics.getScanEndNanos();
+        }
+    }
+
+    /** Adds the totals to the query's row of system.queries. */
+    public QueryInfo.Builder addTotals(QueryInfo.Builder info) {
+        info.setNodeCount(nodeCount)
+                .setBackupScanCount(backupScanCount)
+                .setCpuNanos(info.getCpuNanos() + backupCpuNanos)
+                .setDispatchNanos(dispatchNanos)
+                .setExecutionNanos(executionNanos)
+                .setFirstInstanceStartNanos(nodes.stream()
+                        .mapToLong(NodeProfile::getStartNanos)
+                        .min()
+                        .orElse(0));
+        for (NodeProfile node : nodes) {
+            NodeStatistics statistics = node.statistics();
+            info.setInstanceCount(info.getInstanceCount() + statistics.getInstanceCount())
+                    .setCpuNanos(info.getCpuNanos() + statistics.getCpuNanos())
+                    .setScannedRowCount(info.getScannedRowCount() + statistics.getScannedRowCount())
+                    .setCachedFileCount(info.getCachedFileCount() + statistics.getCachedFileCount())
+                    .setSpilledByteCount(
+                            info.getSpilledByteCount() + sumCounter(statistics, SpillableRows.SPILLED_BYTES_COUNTER))
+                    .setPeakMemoryBytes(Math.max(info.getPeakMemoryBytes(), statistics.getPeakMemoryBytes()))
+                    .setLastInstanceStartNanos(Math.max(info.getLastInstanceStartNanos(), node.getStartNanos()));
+            if (node.getScanEndNanos() > info.getSlowestNodeNanos()) {
+                info.setSlowestNodeName(node.workerName()).setSlowestNodeNanos(node.getScanEndNanos());
+            }
+        }
+        return info;
+    }
+
+    @Override
+    public String describeFragment(Fragment fragment) {
+        int reportedNodeCount = 0;
+        int instanceCount = 0;
+        long lastEndNanos = 0;
+        String lastWorkerName = "";
+        for (NodeProfile node : nodes) {
+            for (FragmentProfile profile : findProfiles(node, fragment).toList()) {
+                reportedNodeCount++;
+                instanceCount += profile.getInstanceCount();
+                if (node.arrivalNanos() + profile.getEndNanos() >= lastEndNanos) {
+                    lastEndNanos = node.arrivalNanos() + profile.getEndNanos();
+                    lastWorkerName = node.workerName();
+                }
+            }
+        }
+        return reportedNodeCount == 0
+                ? "stopped early"
+                : "nodes=%d instances=%d slowest=%s at %s"
+                        .formatted(reportedNodeCount, instanceCount, lastWorkerName, formatMillis(lastEndNanos));
+    }
+
+    @Override
+    public String describeNode(Fragment fragment, int nodeIndex, PlanNode node) {
+        Map<String, Long> totals = new LinkedHashMap<>();
+        long cpuNanos = 0;
+        for (OperatorProfile operator : listOperators(fragment, nodeIndex)) {
+            totals.merge("rows", operator.getRowCount(), Long::sum);
+            totals.merge("bytes", operator.getByteCount(), Long::sum);
+            operator.getCountersMap().forEach((name, value) -> totals.merge(name, value, Long::sum));
+            cpuNanos += operator.getCpuNanos();
+        }
+        return totals.isEmpty()
+                ? ""
+                : totals.entrySet().stream()
+                        .map(Object::toString)
+                        .collect(Collectors.joining(" ", "", " cpu=" + formatMillis(cpuNanos)));
+    }
+
+    /** Returns each worker's figures for the plan node with nodeIndex. */
+    public List<OperatorProfile> listOperators(Fragment fragment, int nodeIndex) {
+        return nodes.stream()
+                .flatMap(node -> findProfiles(node, fragment))
+                .filter(profile -> nodeIndex < profile.getOperatorsCount())
+                .map(profile -> profile.getOperators(nodeIndex))
+                .toList();
+    }
+
+    public static String formatMillis(long nanos) {
+        return String.format(Locale.ROOT, "%.2f ms", (double) nanos / 1e6);
+    }
+
+    private static Stream<FragmentProfile> findProfiles(NodeProfile node, Fragment fragment) {
+        return node.statistics().getFragmentsList().stream()
+                .filter(profile -> profile.getFragmentId() == fragment.id());
+    }
+
+    private static long sumCounter(NodeStatistics statistics, String counterName) {
+        return statistics.getFragmentsList().stream()
+                .flatMap(fragment -> fragment.getOperatorsList().stream())
+                .mapToLong(operator -> operator.getCountersOrDefault(counterName, 0))
+                .sum();
+    }
+}

@@ -1,0 +1,93 @@
+package io.nyala.runtime.history;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.plan.DistributedPlan;
+import io.nyala.runtime.proto.QueryInfo;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One statement's row of system.queries, and its cancellation signal. Thread-safe. */
+public final class TrackedQuery {
+    private final QueryHistory history;
+    private final QueryInfo.Builder info;
+    private final String queryId;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<NyalaException> cancellationFuture = new CompletableFuture<>();
+    private @Nullable AttemptProfile progress;
+
+    TrackedQuery(QueryHistory history, QueryInfo.Builder info) {
+        this.history = history;
+        this.info = info;
+        this.queryId = info.getQueryId();
+    }
+
+    public String getQueryId() {
+        return queryId;
+    }
+
+    public long getElapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    public synchronized void updateInfo(Consumer<QueryInfo.Builder> update) {
+        update.accept(info);
+    }
+
+    public synchronized QueryInfo getInfo() {
+        QueryInfo current = info.setElapsedNanos(getElapsedNanos()).build();
+        return progress == null
+                ? current
+                : progress.addTotals(current.toBuilder()).build();
+    }
+
+    /** Keeps the running plan, with its latest sample if there is one. That sample remains if the statement fails. */
+    public void recordProgress(DistributedPlan plan, @Nullable AttemptProfile sample) {
+        updateInfo(_ -> progress = sample);
+        history.retainPlan(new QueryDetail(getInfo(), plan, sample));
+    }
+
+    /** Adds the totals of a plan that has succeeded. A statement may run several. */
+    public void recordSuccess(DistributedPlan plan, AttemptProfile profile) {
+        updateInfo(row -> {
+            progress = null;
+            profile.addTotals(row);
+        });
+        history.retainPlan(new QueryDetail(getInfo(), plan, profile));
+    }
+
+    /** Makes the statement fail with cause at its next check. The first cause wins. */
+    public void cancelQuery(NyalaException cause) {
+        cancellationFuture.complete(cause);
+    }
+
+    /** Completes with the cause of cancellation, and never if there is none. */
+    public CompletableFuture<NyalaException> getCancellationFuture() {
+        return cancellationFuture;
+    }
+
+    public void checkCancellation() {
+        if (cancellationFuture.isDone()) {
+            throw cancellationFuture.join();
+        }
+    }
+
+    /** Moves the statement to the recent queries. error is null if it succeeded. */
+    public void finishQuery(@Nullable NyalaException error) {
+        updateInfo(row -> {
+            if (error == null) {
+                row.setState("finished");
+            } else {
+                setError(row, error);
+            }
+        });
+        history.retireQuery(getInfo());
+    }
+
+    static QueryInfo.Builder setError(QueryInfo.Builder row, NyalaException error) {
+        return row.setState(error.getSqlState() == SqlState.QUERY_CANCELED ? "canceled" : "failed")
+                .setSqlState(error.getSqlState().getCode())
+                .setErrorMessage(QueryHistory.truncateText(error.getMessage()));
+    }
+}

@@ -1,0 +1,65 @@
+package io.nyala.runtime.schedule;
+
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.file.DataFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A worker's share of an attempt. The scheduler fills it in; afterwards it is read only. */
+public final class Participant {
+    final WorkerInfo worker;
+    final List<Integer> fragmentIds = new ArrayList<>(2);
+    final Map<Integer, List<DataFile>> filesByScanId = new HashMap<>(4);
+    /** For the files that this worker scans without holding a replica, the workers that supply them. */
+    final Map<Long, List<String>> sourceNamesByFileId = new HashMap<>(0);
+    /** The estimated time that it spends on the rows of shuffles, and so lacks for scans. */
+    double receivingNanos;
+    /** The estimated scan time, at the speed of an idle worker. */
+    double workNanos;
+    /** The part of workNanos in fragments that backup scans may replace. */
+    double replaceableWorkNanos;
+    /** How many times longer than on an idle worker the work is expected to take. */
+    double slowdown;
+    /** The part of slowdown that comes from the reported load. */
+    double loadSlowdown;
+    /** The cost of adding this worker to the attempt; 0 once it is added. */
+    double openingNanos;
+
+    boolean isUsed;
+
+    Participant(WorkerInfo worker) {
+        this.worker = worker;
+    }
+
+    public WorkerInfo getWorker() {
+        return worker;
+    }
+
+    public List<Integer> getFragmentIds() {
+        return fragmentIds;
+    }
+
+    /** Returns the files that this worker reads for each scan that is not replicated. */
+    public Map<Integer, List<DataFile>> getFilesByScanId() {
+        return filesByScanId;
+    }
+
+    public boolean readsRemoteFiles() {
+        return !sourceNamesByFileId.isEmpty();
+    }
+
+    /** Returns the workers that may supply file, or none if this worker holds it. */
+    public List<String> getSourceNames(DataFile file) {
+        return sourceNamesByFileId.getOrDefault(file.fileId(), List.of());
+    }
+
+    public double getReplaceableWorkNanos() {
+        return replaceableWorkNanos;
+    }
+
+    public double getWorkNanos() {
+        return workNanos;
+    }
+}

@@ -1,0 +1,273 @@
+package io.nyala.runtime.schedule;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.runtime.cache.FileAffinity;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns each file to the replica that would finish it first. Adding a worker has a fixed cost, so a small query stays
+ * on few workers, and a large one is balanced over all of them.
+ */
+final class ReplicaChooser {
+    /** The load at which a worker counts as half as fast. A slow machine shows as a higher load for the same work. */
+    private static final double HALF_SPEED_LOAD = 25;
+
+    /** About the highest load that one query at a time causes. */
+    private static final double SATURATED_LOAD = 120;
+
+    private static final double MAX_LOAD_PENALTY = 500;
+    private static final double SLOW_PENALTY = 1e4;
+    private static final double AVOIDED_PENALTY = 1e7;
+    private static final double SUSPECT_PENALTY = 1e18;
+    /** The worker may lack the file, so it is asked only if no other replica can be reached. */
+    private static final double UNCONFIRMED_PENALTY = 1e12;
+
+    private static final double UNUSED_WORKER_PENALTY = 20;
+    private static final double RECEIVER_SPEED_EXPONENT = 3;
+    private static final double JITTER = 0.2;
+
+    /** From this many workers on, their measured speeds differ, and one query's work is a small part of any load. */
+    static final int LARGE_CLUSTER_WORKER_COUNT = 16;
+    /** A query with this much work per worker occupies a whole small cluster. */
+    private static final double MIN_OCCUPYING_NANOS = 2e6;
+    /** The estimates cover the decoding of numbers. Text and later operators make a large query cost several times that. */
+    private static final double TOTAL_WORK_PER_SCAN_WORK = 5;
+
+    private static final double MAX_HOLDER_SLOWDOWN = 10;
+    /** The share of one worker's time that each replica or cached copy of a file should have to give to it. */
+    private static final double SHARE_PER_COPY = 0.015;
+
+    private static final int MAX_COPY_COUNT = 12;
+    private static final int HOT_REPLICA_LOAD = 30;
+    private static final double CACHING_PENALTY = 1.3;
+    /** Sending a file with less work costs its replica more than many scans do. */
+    private static final double MIN_CACHED_WORK_NANOS = 1e6;
+
+    private static final long MAX_CACHED_FILE_BYTES = 32 << 20;
+
+    private final SchedulingInput input;
+    private final Map<String, Participant> candidatesByName = new HashMap<>();
+    private final Map<Integer, List<Participant>> candidatesByReplicaSetId = new HashMap<>();
+    private final List<Participant> participants = new ArrayList<>();
+    private final double occupyingWorkNanos;
+    private double assignedWorkNanos;
+
+    ReplicaChooser(SchedulingInput input) {
+        this.input = input;
+        int workerCount = input.view().getWorkers().size();
+        occupyingWorkNanos =
+                workerCount < LARGE_CLUSTER_WORKER_COUNT ? workerCount * MIN_OCCUPYING_NANOS : Double.POSITIVE_INFINITY;
+        useWorker(getCandidate(input.localWorker()));
+    }
+
+    /** Returns the coordinator, then the other workers in order of first use. */
+    List<Participant> getParticipants() {
+        return participants;
+    }
+
+    /** @param mayCopy whether a hot file may be scanned from the cache of a worker that has no replica */
+    Participant chooseReplica(String tableName, DataFile file, double workNanos, boolean mayCopy) {
+        Participant best = null;
+        double bestCost = Double.POSITIVE_INFINITY;
+        for (Participant candidate : getReplicaCandidates(file)) {
+            double cost = estimateFinish(candidate, workNanos);
+            cost *= cost < bestCost ? getReplicaPenalty(candidate, file) : 1;
+            if (cost < bestCost) {
+                best = candidate;
+                bestCost = cost;
+            }
+        }
+        if (best == null) {
+            throw createUnavailableError(tableName, file);
+        }
+        Participant cachingWorker = mayCopy ? findCachingWorker(file, workNanos, best, bestCost) : null;
+        if (cachingWorker != null) {
+            cachingWorker.sourceNamesByFileId.put(file.fileId(), rankReplicas(tableName, file));
+            best = cachingWorker;
+        }
+        addWork(best, workNanos);
+        return best;
+    }
+
+    /** Returns the replica that has cached aggregate states of file, unless another replica is much faster. */
+    @Nullable
+    Participant findStateHolder(DataFile file, FileAffinity affinity) {
+        String holderName = affinity.findWorkerName(file.fileId());
+        if (holderName == null) {
+            return null;
+        }
+        Participant holder = null;
+        double minSlowdown = Double.POSITIVE_INFINITY;
+        for (Participant candidate : getReplicaCandidates(file)) {
+            minSlowdown = Math.min(minSlowdown, candidate.slowdown);
+            holder = candidate.worker.name().equals(holderName) ? candidate : holder;
+        }
+        return holder != null && holder.slowdown * getReplicaPenalty(holder, file) <= MAX_HOLDER_SLOWDOWN * minSlowdown
+                ? holder
+                : null;
+    }
+
+    void addWork(Participant node, double workNanos) {
+        useWorker(node);
+        node.workNanos += workNanos;
+        assignedWorkNanos += workNanos;
+    }
+
+    /** Returns the workers that may supply a copy of file, best first. */
+    List<String> rankReplicas(String tableName, DataFile file) {
+        List<String> names = getReplicaCandidates(file).stream()
+                .filter(candidate -> !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId()))
+                .sorted(Comparator.comparingDouble(
+                        candidate -> candidate.slowdown * getReplicaPenalty(candidate, file)))
+                .map(candidate -> candidate.worker.name())
+                .toList();
+        if (names.isEmpty()) {
+            throw createUnavailableError(tableName, file);
+        }
+        return names;
+    }
+
+    /** Returns up to nodeCount healthy workers, preferring idle ones and those that the attempt already uses. */
+    List<Participant> chooseWorkers(int nodeCount) {
+        List<Participant> chosen = input.view().getAvailableWorkers().stream()
+                .filter(worker -> !input.exclusions().isExcluded(worker))
+                .map(this::getCandidate)
+                .filter(candidate -> getPenalty(candidate.worker) == 1)
+                .map(candidate -> Map.entry(candidate, drawRank(candidate)))
+                .sorted(Map.Entry.comparingByValue())
+                .limit(nodeCount)
+                .map(Map.Entry::getKey)
+                .toList();
+        chosen.forEach(this::useWorker);
+        return chosen.isEmpty() ? List.of(participants.getFirst()) : chosen;
+    }
+
+    /**
+     * Once a query occupies the cluster, loads up to saturation are ignored. They mostly show how the previous large query
+     * was divided, and dividing this one in the opposite way would leave workers idle.
+     */
+    private double estimateFinish(Participant candidate, double workNanos) {
+        double busyNanos = candidate.workNanos + candidate.receivingNanos + workNanos;
+        if (assignedWorkNanos < occupyingWorkNanos) {
+            return (busyNanos + candidate.openingNanos) * candidate.slowdown;
+        }
+        return (TOTAL_WORK_PER_SCAN_WORK * busyNanos + candidate.openingNanos)
+                * (candidate.slowdown / candidate.loadSlowdown)
+                * Math.clamp(candidate.worker.load() / SATURATED_LOAD, 1, MAX_LOAD_PENALTY);
+    }
+
+    /**
+     * Counts a scan of file. If the file is hot, returns a worker without a replica that would finish it sooner than
+     * replica. The candidates follow from the file id, so all coordinators use the same few copies.
+     */
+    private @Nullable Participant findCachingWorker(
+            DataFile file, double workNanos, Participant replica, double replicaCost) {
+        if (workNanos < MIN_CACHED_WORK_NANOS || file.sizeBytes() > MAX_CACHED_FILE_BYTES) {
+            return null;
+        }
+        List<WorkerInfo> workers = input.view().getWorkers();
+        // Sessions are spread over all workers, so this coordinator sees its share of the scans.
+        double busyShare = input.history().popularity().recordScan(file.fileId()) * workers.size() * workNanos;
+        List<String> replicaNames = input.replicaSets().apply(file.replicaSetId());
+        int copyCount = (int) Math.min(MAX_COPY_COUNT, busyShare / SHARE_PER_COPY - replicaNames.size());
+        if (replica.worker.load() < HOT_REPLICA_LOAD) {
+            return null;
+        }
+        SplittableRandom random = new SplittableRandom(file.fileId());
+        Participant best = null;
+        double bestCost = replicaCost;
+        for (int index = 0; index < copyCount; index++) {
+            WorkerInfo worker = workers.get(random.nextInt(workers.size()));
+            if (worker.isAvailable() && !replicaNames.contains(worker.name())) {
+                Participant candidate = getCandidate(worker);
+                double cost = estimateFinish(candidate, workNanos) * CACHING_PENALTY;
+                if (cost < bestCost) {
+                    best = candidate;
+                    bestCost = cost;
+                }
+            }
+        }
+        return best;
+    }
+
+    /** A weighted draw. Taking the least loaded workers would send every coordinator's shuffles to the same ones. */
+    private double drawRank(Participant candidate) {
+        return Math.pow(candidate.slowdown, RECEIVER_SPEED_EXPONENT)
+                * (candidate.isUsed && candidate.receivingNanos == 0 ? 1 : UNUSED_WORKER_PENALTY)
+                * input.random().nextExponential();
+    }
+
+    private List<Participant> getReplicaCandidates(DataFile file) {
+        return candidatesByReplicaSetId.computeIfAbsent(file.replicaSetId(), replicaSetId -> {
+            List<Participant> candidates = new ArrayList<>(3);
+            for (String workerName : input.replicaSets().apply(replicaSetId)) {
+                WorkerInfo worker = input.view().findWorker(workerName);
+                if (worker != null
+                        && worker.state() != WorkerState.DEAD
+                        && !input.exclusions().isExcluded(worker)) {
+                    candidates.add(getCandidate(worker));
+                }
+            }
+            return candidates;
+        });
+    }
+
+    private Participant getCandidate(WorkerInfo worker) {
+        return candidatesByName.computeIfAbsent(worker.name(), name -> {
+            Participant candidate = new Participant(worker);
+            candidate.openingNanos =
+                    input.nodeOpeningNanos() + input.history().latencies().getLatencyNanos(name);
+            // Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike.
+            candidate.loadSlowdown = Math.min(1 + worker.load() / HALF_SPEED_LOAD, MAX_LOAD_PENALTY)
+                    * (1 + JITTER * input.random().nextDouble());
+            candidate.slowdown = candidate.loadSlowdown
+                    * input.view().getSlowness(name)
+                    * input.history().returningWorkers().getPenalty(name)
+                    * getPenalty(worker);
+            return candidate;
+        });
+    }
+
+    private double getReplicaPenalty(Participant candidate, DataFile file) {
+        if (input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId())) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return input.replicaConfirmations().test(candidate.worker, file) ? 1 : UNCONFIRMED_PENALTY;
+    }
+
+    private double getPenalty(WorkerInfo worker) {
+        if (worker.state() == WorkerState.SUSPECT) {
+            return SUSPECT_PENALTY;
+        }
+        return (input.exclusions().isAvoided(worker.name()) ? AVOIDED_PENALTY : 1)
+                * (worker.slow() || worker.draining() ? SLOW_PENALTY : 1);
+    }
+
+    private void useWorker(Participant candidate) {
+        if (!candidate.isUsed) {
+            candidate.isUsed = true;
+            candidate.openingNanos = 0;
+            participants.add(candidate);
+        }
+    }
+
+    private NyalaException createUnavailableError(String tableName, DataFile file) {
+        return new NyalaException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "no usable replica of data file %016x.parquet of table %s: it is stored on %s"
+                        .formatted(
+                                file.fileId(),
+                                tableName,
+                                String.join(", ", input.replicaSets().apply(file.replicaSetId()))));
+    }
+}

@@ -1,0 +1,173 @@
+package io.nyala.runtime.spool;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the input of a COPY ahead of its reader, into a ring buffer on disk, so that a slow or stalled client holds no
+ * memory. An input that has ended within the ring's capacity can be read again. Thread-safe.
+ */
+public final class InputSpool implements AutoCloseable {
+    private static final int CHUNK_BYTES = 128 << 10;
+
+    private record Waiter(long byteCount, CompletableFuture<Void> future) {}
+
+    private final InputStream source;
+    private final SpoolFile file;
+    private final long capacityBytes;
+    private final List<Waiter> waiters = new ArrayList<>();
+    /** The whole input if it is shorter than a chunk, in which case no file is created. */
+    private byte @Nullable [] shortInput;
+
+    private long receivedBytes;
+    private long consumedBytes;
+    private boolean isEnded;
+    private @Nullable NyalaException failure;
+
+    /** Takes over source, whose close must end a read that is in progress. */
+    public InputSpool(InputStream source, SpoolDirectory directory, long capacityBytes) {
+        this.source = source;
+        this.file = directory.createFile();
+        this.capacityBytes = Math.ceilDiv(capacityBytes, CHUNK_BYTES) * CHUNK_BYTES;
+        Thread.ofVirtual().name("copy-receiver").start(this::receiveInput);
+    }
+
+    /** Returns a future that completes when byteCount unread bytes, a full ring or the end of the input have arrived. */
+    public CompletableFuture<Void> getBufferedFuture(long byteCount) {
+        Waiter waiter = new Waiter(Math.min(byteCount, capacityBytes - CHUNK_BYTES + 1), new CompletableFuture<>());
+        changeState(() -> waiters.add(waiter));
+        return waiter.future();
+    }
+
+    /** Whether reading byteCount bytes would not wait for the client. */
+    public synchronized boolean isBuffered(long byteCount) {
+        return isEnded || receivedBytes - consumedBytes >= byteCount;
+    }
+
+    /** Returns the size of the input if it has ended and openStream can be called repeatedly. */
+    public synchronized OptionalLong findCompleteSize() {
+        return isEnded && receivedBytes <= capacityBytes ? OptionalLong.of(receivedBytes) : OptionalLong.empty();
+    }
+
+    /** Returns the input from its start. It throws the client's errors as NyalaException. */
+    public InputStream openStream() {
+        return new InputStream() {
+            private long position;
+
+            @Override
+            public int read() throws IOException {
+                byte[] single = new byte[1];
+                return read(single, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(single[0]);
+            }
+
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                int byteCount = length == 0 ? 0 : readBytes(position, buffer, offset, length);
+                position += Math.max(0, byteCount);
+                return byteCount;
+            }
+        };
+    }
+
+    @Override
+    public void close() throws IOException {
+        failInput(new NyalaException(SqlState.QUERY_CANCELED, "COPY from stdin was canceled"));
+        try (file) {
+            source.close();
+        }
+    }
+
+    private int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
+        int byteCount;
+        synchronized (this) {
+            waitUntil(() -> isEnded || receivedBytes > position);
+            byteCount = (int)
+                    Math.min(length, Math.min(receivedBytes - position, capacityBytes - position % capacityBytes));
+            if (byteCount == 0) {
+                return -1;
+            } else if (shortInput != null) {
+                System.arraycopy(shortInput, (int) position, buffer, offset, byteCount);
+                return byteCount;
+            }
+        }
+        file.readBytes(position % capacityBytes, buffer, offset, byteCount);
+        changeState(() -> consumedBytes = position + byteCount);
+        return byteCount;
+    }
+
+    /** Every chunk but the last is full, so none wraps around the end of the ring. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    private void receiveInput() {
+        try {
+            byte[] chunk = new byte[CHUNK_BYTES];
+            for (long position = 0; !isBuffered(Long.MAX_VALUE); ) {
+                int length = source.readNBytes(chunk, 0, CHUNK_BYTES);
+                long endPosition = position + length;
+                boolean isShortInput = endPosition < CHUNK_BYTES;
+                if (!isShortInput) {
+                    // A fast client never blocks this virtual thread, whose carrier also wakes the sessions of short
+                    // queries.
+                    Thread.yield();
+                    waitUntil(() -> endPosition - consumedBytes <= capacityBytes);
+                    file.writeBytes(position % capacityBytes, chunk, 0, length);
+                }
+                changeState(() -> {
+                    shortInput = isShortInput ? chunk : null;
+                    receivedBytes = endPosition;
+                    isEnded = length < CHUNK_BYTES;
+                });
+                position = endPosition;
+            }
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            failInput(NyalaException.from(e));
+        }
+    }
+
+    private void failInput(NyalaException error) {
+        changeState(() -> failure = failure == null ? error : failure);
+    }
+
+    private synchronized void waitUntil(BooleanSupplier condition) throws InterruptedIOException {
+        try {
+            while (failure == null && !condition.getAsBoolean()) {
+                wait();
+            }
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException("interrupted while waiting for COPY data");
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** Applies change under the monitor, and completes the futures that are due outside it. */
+    private void changeState(Runnable change) {
+        List<Waiter> dueWaiters;
+        NyalaException error;
+        synchronized (this) {
+            change.run();
+            notifyAll();
+            error = failure;
+            dueWaiters = waiters.stream()
+                    .filter(waiter -> error != null || isBuffered(waiter.byteCount()))
+                    .toList();
+            waiters.removeAll(dueWaiters);
+        }
+        for (Waiter waiter : dueWaiters) {
+            if (error == null) {
+                waiter.future().complete(null);
+            } else {
+                waiter.future().completeExceptionally(error);
+            }
+        }
+    }
+}

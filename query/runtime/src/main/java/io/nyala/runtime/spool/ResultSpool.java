@@ -1,0 +1,220 @@
+package io.nyala.runtime.spool;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.execution.exchange.ExchangeSink;
+import io.nyala.vector.Batch;
+import io.nyala.vector.codec.BatchCodec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the result of one attempt, in memory and then on disk, until the attempt has succeeded. Query threads only encode
+ * batches; the directory's executor writes them, and a batch is readable before it has been written. Thread-safe.
+ */
+public final class ResultSpool implements ExchangeSink, AutoCloseable {
+    public static final long MAX_RESULT_BYTES = 16L << 30;
+    private static final long MAX_MEMORY_BYTES = 16 << 20;
+
+    private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
+    private static final CompletableFuture<Void> WRITABLE = CompletableFuture.completedFuture(null);
+
+    /** @param unwrittenBytes null once they are in the file */
+    private record Extent(long offset, int length, @Nullable ByteString unwrittenBytes) {}
+
+    private final SpoolDirectory directory;
+    private final Executor writeExecutor;
+    private final SpoolFile file;
+
+    @GuardedBy("this")
+    private final List<Batch> memoryBatches = new ArrayList<>();
+
+    @GuardedBy("this")
+    private final List<Extent> extents = new ArrayList<>();
+
+    @GuardedBy("this")
+    private long memoryBytes;
+
+    @GuardedBy("this")
+    private long fileBytes;
+
+    @GuardedBy("this")
+    private long rowCount;
+
+    @GuardedBy("this")
+    private int writtenExtentCount;
+
+    @GuardedBy("this")
+    private CompletableFuture<Void> writableFuture = WRITABLE;
+
+    @GuardedBy("this")
+    private boolean isClosed;
+
+    ResultSpool(SpoolDirectory directory, Executor writeExecutor) {
+        this.writeExecutor = writeExecutor;
+        this.file = directory.createFile();
+        this.directory = directory;
+    }
+
+    public synchronized long getRowCount() {
+        return rowCount;
+    }
+
+    public synchronized int getBatchCount() {
+        return memoryBatches.size() + extents.size();
+    }
+
+    /** Returns the batch at batchIndex, in the order of the result. No batch is empty. */
+    public synchronized Batch readBatch(int batchIndex) {
+        if (batchIndex < memoryBatches.size()) {
+            return memoryBatches.get(batchIndex);
+        }
+        Extent extent = extents.get(batchIndex - memoryBatches.size());
+        if (extent.unwrittenBytes() != null) {
+            return BatchCodec.decodeBatch(extent.unwrittenBytes());
+        }
+        byte[] bytes = new byte[extent.length()];
+        file.readBytes(extent.offset(), bytes, 0, bytes.length);
+        return BatchCodec.decodeBatch(ByteBuffer.wrap(bytes));
+    }
+
+    public Iterator<Batch> readBatches() {
+        return IntStream.range(0, getBatchCount()).mapToObj(this::readBatch).iterator();
+    }
+
+    @Override
+    public int getReceiverCount() {
+        return 1;
+    }
+
+    @Override
+    public void sendBatch(int receiverIndex, Batch batch) {
+        broadcastBatch(batch);
+    }
+
+    @Override
+    public void broadcastBatch(Batch batch) {
+        if (batch.rowCount() > 0 && !addToMemory(batch)) {
+            addToFile(BatchCodec.encodeBatch(batch), batch.rowCount());
+        }
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> getWritableFuture() {
+        return writableFuture;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return false;
+    }
+
+    @Override
+    public void finishOutput() {
+        // The attempt learns of the end from its root fragment's completion.
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        memoryBatches.clear();
+        extents.clear();
+        directory.memory.addBytes(-memoryBytes);
+        memoryBytes = 0;
+        file.close();
+    }
+
+    private synchronized boolean addToMemory(Batch batch) {
+        long byteCount = batch.getRetainedBytes();
+        if (isClosed
+                || !extents.isEmpty()
+                || memoryBytes + byteCount > MAX_MEMORY_BYTES
+                || !directory.memory.tryAcquire(byteCount)) {
+            return false;
+        }
+        memoryBatches.add(batch);
+        memoryBytes += byteCount;
+        rowCount += batch.rowCount();
+        return true;
+    }
+
+    private synchronized void addToFile(ByteString bytes, int batchRowCount) {
+        if (isClosed) {
+            return;
+        }
+        if (fileBytes + bytes.size() > MAX_RESULT_BYTES) {
+            throw new NyalaException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the result exceeds the limit of %d GiB".formatted(MAX_RESULT_BYTES >> 30))
+                    .withHint("Add a LIMIT, or store the result with CREATE TABLE AS.");
+        }
+        file.reserveLength(fileBytes + bytes.size());
+        extents.add(new Extent(fileBytes, bytes.size(), bytes));
+        fileBytes += bytes.size();
+        rowCount += batchRowCount;
+        if (writableFuture.state() == Future.State.SUCCESS && getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
+            writableFuture = new CompletableFuture<>();
+        }
+        if (extents.size() == writtenExtentCount + 1) {
+            writeExecutor.execute(this::writeExtent);
+        }
+    }
+
+    /** Writes the first unwritten extent. After a failure the remaining ones stay in memory, and the sink is not writable. */
+    private void writeExtent() {
+        Extent extent;
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            extent = extents.get(writtenExtentCount);
+        }
+        CompletableFuture<Void> blocked;
+        try {
+            file.writeBytes(
+                    extent.offset(),
+                    Objects.requireNonNull(extent.unwrittenBytes()).toByteArray(),
+                    0,
+                    extent.length());
+        } catch (RuntimeException | OutOfMemoryError e) {
+            synchronized (this) {
+                blocked = writableFuture;
+                writableFuture = CompletableFuture.failedFuture(e);
+            }
+            blocked.completeExceptionally(e);
+            return;
+        }
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            extents.set(writtenExtentCount++, new Extent(extent.offset(), extent.length(), null));
+            if (writtenExtentCount < extents.size()) {
+                writeExecutor.execute(this::writeExtent);
+            }
+            if (getUnwrittenBytes() > MAX_UNWRITTEN_BYTES / 2) {
+                return;
+            }
+            blocked = writableFuture;
+            writableFuture = WRITABLE;
+        }
+        blocked.complete(null);
+    }
+
+    @GuardedBy("this")
+    private long getUnwrittenBytes() {
+        return writtenExtentCount == extents.size()
+                ? 0
+                : fileBytes - extents.get(writtenExtentCount).offset();
+    }
+}

@@ -1,0 +1,73 @@
+package io.nyala.runtime.spool;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.common.ThreadPools;
+import io.nyala.execution.memory.MemoryQuota;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Creates the spools of one worker, and bounds the heap and the disk space that they hold together. Thread-safe. */
+public final class SpoolDirectory {
+
+    private static final int WRITER_THREAD_COUNT = 4;
+
+    private final Path directory;
+    final MemoryQuota memory;
+    private final long diskLimitBytes;
+    private final AtomicLong diskBytes = new AtomicLong();
+    private final Executor writeExecutor;
+
+    public SpoolDirectory(Path directory, MemoryQuota memory, long diskLimitBytes) {
+        this(directory, memory, diskLimitBytes, ThreadPools.createOnDemandPool("spool", WRITER_THREAD_COUNT));
+    }
+
+    /** Spool files are unlinked as soon as they are open, so directory holds nothing after a crash. */
+    SpoolDirectory(Path directory, MemoryQuota memory, long diskLimitBytes, Executor writeExecutor) {
+        this.directory = directory;
+        this.memory = memory;
+        this.diskLimitBytes = diskLimitBytes;
+        this.writeExecutor = writeExecutor;
+    }
+
+    public ResultSpool createSpool() {
+        return new ResultSpool(this, writeExecutor);
+    }
+
+    /** Does no I/O. */
+    public SpoolFile createFile() {
+        return new SpoolFile(this);
+    }
+
+    public long getDiskBytes() {
+        return diskBytes.get();
+    }
+
+    void reserveDisk(long byteCount) {
+        if (diskBytes.addAndGet(byteCount) > diskLimitBytes) {
+            releaseDisk(byteCount);
+            throw new NyalaException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the results and uploads on this worker exceed its spool-limit of %d MiB"
+                                    .formatted(diskLimitBytes >> 20))
+                    .withHint("Close cursors, add a LIMIT, or store the result with CREATE TABLE AS.");
+        }
+    }
+
+    void releaseDisk(long byteCount) {
+        diskBytes.addAndGet(-byteCount);
+    }
+
+    RandomAccessFile openFile() throws IOException {
+        Path path = Files.createTempFile(Files.createDirectories(directory), "result", ".spool");
+        try {
+            return new RandomAccessFile(path.toFile(), "rw");
+        } finally {
+            Files.delete(path);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.nyala.runtime.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.rpc.NodeAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoadMeterTest {
+    private static final long SECOND_NANOS = 1_000_000_000;
+    private static final int WORKER_COUNT = 100;
+
+    private final AtomicLong nowNanos = new AtomicLong();
+
+    @Test
+    void longQueriesSaturateTheClusterButDoNotCongestIt() {
+        MembershipView view = createView(WORKER_COUNT, measureLoad(20, 5 * SECOND_NANOS));
+
+        assertThat(LoadMeter.isClusterSaturated(view)).isTrue();
+        assertThat(createMonitor(view, 60).isShedding()).isFalse();
+    }
+
+    @Test
+    void shortQueriesCongestTheClusterOnMoreThanATwentiethOfItsWorkers() {
+        int load = measureLoad(20, SECOND_NANOS / 100);
+
+        assertThat(createMonitor(createView(5, load), 60).isShedding()).isFalse();
+        assertThat(createMonitor(createView(6, load), 60).isShedding()).isTrue();
+        assertThat(LoadMeter.isClusterSaturated(createView(6, load))).isFalse();
+    }
+
+    @Test
+    void theTailFactorFollowsTheLoadOfTheBusiestTenth() {
+        assertThat(LoadMeter.estimateTailFactor(createView(10, 1000))).isEqualTo(1);
+        assertThat(LoadMeter.estimateTailFactor(createView(11, 60))).isEqualTo(4);
+        assertThat(LoadMeter.estimateTailFactor(createView(WORKER_COUNT, 10_000)))
+                .isEqualTo(6);
+    }
+
+    @Test
+    void sheddingToleratesABurstAndEndsAfterTheCongestion() {
+        MembershipView congested = createView(WORKER_COUNT, 2000);
+        CongestionMonitor monitor = createMonitor(congested, 5);
+        assertThat(monitor.isShedding()).isFalse();
+
+        recordViews(monitor, congested, 1);
+        recordViews(monitor, createView(0, 0), 3);
+        assertThat(monitor.isShedding()).isTrue();
+
+        recordViews(monitor, createView(0, 0), 3);
+        recordViews(monitor, congested, 1);
+        assertThat(monitor.isShedding()).isFalse();
+    }
+
+    @Test
+    void aRackThatLeavesOrReturnsStartsNoSheddingUnlessTheCongestionLasts() {
+        MembershipView congested = createView(WORKER_COUNT, 2000);
+        MembershipView withoutRack = new MembershipView(congested.getWorkers().subList(10, WORKER_COUNT));
+        // The backlog builds up for some seconds before the rack is found silent.
+        CongestionMonitor monitor = createMonitor(congested, 4);
+
+        recordViews(monitor, withoutRack, 35);
+        assertThat(monitor.isShedding()).isFalse();
+        recordViews(monitor, congested, 35);
+        assertThat(monitor.isShedding()).isFalse();
+        recordViews(monitor, congested, 5);
+        assertThat(monitor.isShedding()).isTrue();
+        recordViews(monitor, withoutRack, 1);
+        assertThat(monitor.isShedding()).isTrue();
+    }
+
+    @Test
+    void aSmallClusterQueuesInsteadOfShedding() {
+        MembershipView view =
+                new MembershipView(createView(WORKER_COUNT, 2000).getWorkers().subList(0, 8));
+
+        assertThat(createMonitor(view, 60).isShedding()).isFalse();
+    }
+
+    @Test
+    void onlyAReadThatNeedsACongestedPeerIsRefused() {
+        WorkerInfo congested = createView(1, 2000).findWorker("worker-0");
+        WorkerInfo idle = createView(1, 2000).findWorker("worker-1");
+
+        CongestionMonitor.checkWorkers(List.of(congested, idle));
+        assertThatThrownBy(() -> CongestionMonitor.checkWorkers(List.of(idle, congested)))
+                .hasMessage(
+                        "the cluster is overloaded: the query needs worker-0, where 20 queries per processor are waiting");
+    }
+
+    private CongestionMonitor createMonitor(MembershipView view, int seconds) {
+        CongestionMonitor monitor = new CongestionMonitor(nowNanos::get);
+        recordViews(monitor, view, seconds);
+        return monitor;
+    }
+
+    private void recordViews(CongestionMonitor monitor, MembershipView view, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            nowNanos.addAndGet(SECOND_NANOS);
+            monitor.recordView(view);
+        }
+    }
+
+    private int measureLoad(int queryCount, long cpuNanosPerQuery) {
+        LoadMeter meter = new LoadMeter(nowNanos::get, 1);
+        int load = 0;
+        for (int second = 0; second < 20; second++) {
+            nowNanos.addAndGet(SECOND_NANOS);
+            meter.recordDemand(queryCount * SECOND_NANOS, cpuNanosPerQuery);
+            load = meter.readLoad();
+        }
+        return load;
+    }
+
+    private static MembershipView createView(int loadedWorkerCount, int load) {
+        return new MembershipView(IntStream.range(0, WORKER_COUNT)
+                .mapToObj(index -> new WorkerInfo(
+                        "worker-" + index,
+                        1,
+                        new NodeAddress("127.0.0.1", 1 + index),
+                        "rack",
+                        WorkerState.ALIVE,
+                        index < loadedWorkerCount ? load : 0,
+                        false,
+                        false))
+                .toList());
+    }
+}

@@ -1,0 +1,88 @@
+package io.nyala.runtime.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.worker.proto.ResourceRequest;
+import io.nyala.worker.proto.ResourceRequest.Admission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PermitQueueTest {
+    private static final long CAPACITY_BYTES = 1200 << 20;
+
+    private final PermitQueue queue = new PermitQueue(CAPACITY_BYTES, 21);
+    /** The index of each future is its permit id. */
+    private final List<CompletableFuture<Void>> grants = new ArrayList<>();
+
+    @Test
+    void smallStateAdmitsMoreQueriesThanLargeState() {
+        IntStream.range(0, 20).forEach(_ -> acquirePermit(1, 8, 0, Admission.RESERVED));
+        assertThat(queue.getGrantedCount()).isEqualTo(9);
+
+        LongStream.range(0, 20).forEach(queue::releasePermit);
+        IntStream.range(0, 20).forEach(_ -> acquirePermit(1, 8, Long.MAX_VALUE, Admission.RESERVED));
+        assertThat(queue.getGrantedCount()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 9", "1, 7"})
+    void anotherRoleOrSizeClassStartsBesideFiftyQueuedQueries(int roleId, int sizeClass) {
+        IntStream.range(0, 50).forEach(_ -> acquirePermit(1, 9, Long.MAX_VALUE, Admission.RESERVED));
+
+        assertThat(acquirePermit(roleId, sizeClass, Long.MAX_VALUE, Admission.RESERVED))
+                .isDone();
+    }
+
+    @Test
+    void freedPermitsGoToTheRoleWithFewer() {
+        IntStream.range(0, 50).forEach(index -> acquirePermit(index < 25 ? 1 : 2, 8, 0, Admission.RESERVED));
+        LongStream.range(0, 6).forEach(queue::releasePermit);
+
+        assertThat(grants.subList(6, 25)).filteredOn(CompletableFuture::isDone).hasSize(5);
+        assertThat(grants.subList(25, 50)).filteredOn(CompletableFuture::isDone).hasSize(4);
+    }
+
+    @Test
+    void anExclusivePermitWaitsForAllOthersAndIsNotOvertaken() {
+        acquirePermit(1, 8, 0, Admission.RESERVED);
+        CompletableFuture<Void> exclusive = acquirePermit(1, 8, 0, Admission.EXCLUSIVE);
+        CompletableFuture<Void> later = acquirePermit(1, 8, 0, Admission.RESERVED);
+        assertThat(exclusive).isNotDone();
+
+        queue.releasePermit(0);
+        assertThat(exclusive).isDone();
+        assertThat(later).isNotDone();
+        queue.releasePermit(1);
+        assertThat(later).isDone();
+    }
+
+    @Test
+    void aForcedPermitExceedsTheCapacityAndLastsUntilItsLastHolderEnds() {
+        acquirePermit(1, 8, 0, Admission.EXCLUSIVE);
+        CompletableFuture<Void> waiting = acquirePermit(1, 8, 0, Admission.RESERVED);
+        queue.acquirePermit(ResourceRequest.newBuilder().setPermitId(1).build(), 0, true);
+        assertThat(waiting).isDone();
+
+        queue.releasePermit(1);
+        assertThat(queue.getGrantedCount()).isEqualTo(2);
+        queue.releasePermit(1);
+        assertThat(queue.getGrantedCount()).isEqualTo(1);
+    }
+
+    private CompletableFuture<Void> acquirePermit(int roleId, int sizeClass, long stateBytes, Admission admission) {
+        ResourceRequest resources = ResourceRequest.newBuilder()
+                .setPermitId(grants.size())
+                .setRoleId(roleId)
+                .setSizeClass(sizeClass)
+                .setAdmission(admission)
+                .build();
+        grants.add(queue.acquirePermit(resources, stateBytes, false));
+        return grants.getLast();
+    }
+}

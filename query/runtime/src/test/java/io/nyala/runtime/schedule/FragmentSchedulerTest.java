@@ -1,0 +1,255 @@
+package io.nyala.runtime.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode.RemoteSource;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.NodeIdentity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FragmentSchedulerTest {
+    private static final int WORKER_COUNT = 250;
+
+    private final List<WorkerInfo> workers = IntStream.range(0, WORKER_COUNT)
+            .mapToObj(index ->
+                    WorkerInfo.createAlive("worker-" + index, 1, new NodeAddress("localhost", 1 + index), "rack"))
+            .collect(Collectors.toCollection(ArrayList::new));
+    private final Exclusions exclusions = new Exclusions();
+    private final Map<String, Integer> calibrationMicros = new HashMap<>();
+    private long nowNanos;
+    private final SchedulingHistory history = new SchedulingHistory(() -> nowNanos);
+    private final Set<String> restoringNames = new HashSet<>();
+
+    @Test
+    void aQueryOverLocalFilesUsesNoOtherWorker() {
+        assertThat(getNames(createSchedule(createFiles(5, 5000, 1), 0).participants()))
+                .containsExactly("worker-0");
+    }
+
+    @Test
+    void aSmallQueryStaysOnOneRemoteWorker() {
+        List<DataFile> files = LongStream.range(0, 8)
+                .mapToObj(fileId -> new DataFile(fileId, 1, 1000, 0, 40, 0, List.of()))
+                .toList();
+
+        assertThat(createSchedule(files, 0).nodesByFragmentId().get(2)).hasSize(1);
+    }
+
+    @Test
+    void aLargeQueryIsBalancedAndReadsEachFileOnce() {
+        List<DataFile> files = createFiles(25_000, 100_000, WORKER_COUNT);
+
+        List<Participant> nodes = createSchedule(files, 0).nodesByFragmentId().get(2);
+
+        assertThat(nodes)
+                .hasSize(WORKER_COUNT)
+                .allSatisfy(node ->
+                        assertThat(node.getFilesByScanId().get(0).size()).isBetween(75, 125));
+        assertThat(nodes.stream()
+                        .flatMap(node -> node.getFilesByScanId().get(0).stream())
+                        .collect(Collectors.toSet()))
+                .hasSize(files.size());
+    }
+
+    @Test
+    void aSmallClusterDividesALargeQueryEvenlyUnlessAWorkerIsOverloaded() {
+        workers.subList(3, WORKER_COUNT).clear();
+        history.latencies().recordLatency("worker-2", 100_000_000);
+        for (int load : new int[] {0, 100, 480}) {
+            WorkerInfo worker = workers.get(1);
+            workers.set(
+                    1,
+                    new WorkerInfo(worker.name(), 1, worker.address(), "rack", WorkerState.ALIVE, load, false, false));
+            Schedule schedule = createSchedule(createFiles(27, 500_000, 1), 0);
+            assertThat(countFiles(schedule, "worker-1")).isEqualTo(load > 100 ? 3 : 9);
+            assertThat(countFiles(schedule, "worker-2")).isEqualTo(countFiles(schedule, "worker-0"));
+        }
+    }
+
+    @Test
+    void deadSlowAndExcludedWorkersGetNothing() {
+        setWorker(10, WorkerState.DEAD, false);
+        setWorker(20, WorkerState.ALIVE, true);
+        exclusions.excludeNode(new NodeIdentity("worker-30", 1));
+        exclusions.avoidWorker("worker-40");
+
+        List<String> names = getNames(createSchedule(createFiles(25_000, 100_000, WORKER_COUNT), 1L << 40)
+                .participants());
+
+        assertThat(names).hasSize(WORKER_COUNT - 4).doesNotContain("worker-10", "worker-20", "worker-30", "worker-40");
+    }
+
+    @Test
+    void aLateWorkerIsPreferredToASuspectOne() {
+        setWorker(1, WorkerState.SUSPECT, false);
+        setWorker(3, WorkerState.SUSPECT, false);
+        exclusions.avoidWorker("worker-2");
+
+        Schedule schedule = createSchedule(List.of(new DataFile(0, 1, 10, 0, 1, 0, List.of())), 0);
+
+        assertThat(getNames(schedule.nodesByFragmentId().get(2))).containsExactly("worker-2");
+    }
+
+    @Test
+    void aWorkerGetsAnUnconfirmedReplicaOnlyIfNoOtherCanBeReached() {
+        List<DataFile> files = List.of(new DataFile(0, 1, 10, 0, 0, 0, List.of()));
+        restoringNames.addAll(List.of("worker-0", "worker-1"));
+        exclusions.avoidWorker("worker-2");
+        assertThat(getNames(createSchedule(files, 0).nodesByFragmentId().get(2)))
+                .containsExactly("worker-2");
+        setWorker(2, WorkerState.DEAD, false);
+        assertThat(getNames(createSchedule(files, 0).nodesByFragmentId().get(2)))
+                .containsExactly("worker-0");
+    }
+
+    @Test
+    void aFileWithoutAUsableReplicaIsAnError() {
+        setWorker(1, WorkerState.DEAD, false);
+        exclusions.excludeReplica("worker-0", 0);
+        exclusions.excludeReplica("worker-2", 0);
+
+        assertThatThrownBy(() -> createSchedule(createFiles(1, 10, 1), 0))
+                .hasMessageContaining("no usable replica of data file 0000000000000000.parquet of table readings");
+    }
+
+    @Test
+    void theWidthOfAShuffleFollowsItsSize() {
+        List<DataFile> files = createFiles(1000, 100_000, WORKER_COUNT);
+
+        assertThat(createSchedule(files, 1000).nodesByFragmentId().get(1)).hasSize(1);
+        assertThat(createSchedule(files, 80L << 20).nodesByFragmentId().get(1).size())
+                .isBetween(2, 20);
+        assertThat(createSchedule(files, 1L << 40).nodesByFragmentId().get(1)).hasSize(WORKER_COUNT);
+    }
+
+    @Test
+    void aSlowMachineAndTheReceiversOfAShuffleGetFewerFiles() {
+        workers.forEach(
+                worker -> calibrationMicros.put(worker.name(), worker.name().equals("worker-7") ? 400 : 100));
+        assertThat(countFiles(createSchedule(createFiles(25_000, 100_000, WORKER_COUNT), 0), "worker-7"))
+                .isBetween(15, 35);
+        Schedule schedule = createSchedule(createFiles(750, 100_000, WORKER_COUNT), 600L << 20);
+        List<String> receiverNames = getNames(schedule.nodesByFragmentId().get(1));
+        assertThat(receiverNames).hasSizeGreaterThan(10);
+        // An even share is three files each. Three adjacent receivers hold all replicas of some files.
+        assertThat(receiverNames.stream()
+                        .mapToInt(name -> countFiles(schedule, name))
+                        .sum())
+                .isLessThan(10);
+    }
+
+    @Test
+    void aReturningWorkerGetsItsShareGradually() {
+        List<DataFile> files = createFiles(25_000, 100_000, WORKER_COUNT);
+        history.returningWorkers().recordView(new MembershipView(workers));
+        workers.set(7, WorkerInfo.createAlive("worker-7", 2, workers.get(7).address(), "rack"));
+        history.returningWorkers().recordView(new MembershipView(workers));
+        assertThat(countFiles(createSchedule(files, 0), "worker-7")).isLessThan(3);
+        nowNanos = 15_000_000_000L;
+        assertThat(countFiles(createSchedule(files, 0), "worker-7")).isBetween(20, 50);
+        nowNanos = 20_000_000_000L;
+        assertThat(countFiles(createSchedule(files, 0), "worker-7")).isGreaterThan(75);
+    }
+
+    @Test
+    void onlyAPopularFileOnBusyReplicasIsScannedFromACache() {
+        for (int index = 40; index < 43; index++) {
+            WorkerInfo worker = workers.get(index);
+            workers.set(
+                    index,
+                    new WorkerInfo(worker.name(), 1, worker.address(), "rack", WorkerState.ALIVE, 100, false, false));
+        }
+        List<DataFile> files = List.of(new DataFile(5, 1, 1_000_000, 0, 40, 0, List.of()));
+        List<Participant> scanners = Stream.generate(() ->
+                        createSchedule(files, 0).nodesByFragmentId().get(2).getFirst())
+                .limit(10)
+                .toList();
+        assertThat(scanners.getFirst().readsRemoteFiles()).isFalse();
+        assertThat(scanners.getLast().getSourceNames(files.getFirst()))
+                .containsExactlyInAnyOrder("worker-40", "worker-41", "worker-42");
+        exclusions.avoidWorker("worker-99");
+        assertThat(createSchedule(files, 0).participants()).noneMatch(Participant::readsRemoteFiles);
+    }
+
+    private static int countFiles(Schedule schedule, String workerName) {
+        return schedule.participants().stream()
+                .filter(node -> node.getWorker().name().equals(workerName))
+                .mapToInt(node ->
+                        node.getFilesByScanId().getOrDefault(0, List.of()).size())
+                .sum();
+    }
+
+    private Schedule createSchedule(List<DataFile> files, long shuffleBytes) {
+        TableScan scan = new TableScan(0, 1, "readings", List.of(), Literal.TRUE, List.of(), false);
+        DistributedPlan plan = new DistributedPlan(List.of(
+                new Fragment(
+                        0,
+                        new RemoteSource(1, List.of()),
+                        Fragment.Placement.COORDINATOR,
+                        Fragment.Output.RESULT,
+                        List.of(),
+                        0,
+                        0),
+                new Fragment(
+                        1,
+                        new RemoteSource(2, List.of()),
+                        Fragment.Placement.HASH,
+                        Fragment.Output.BROADCAST,
+                        List.of(),
+                        shuffleBytes,
+                        1),
+                new Fragment(2, scan, Fragment.Placement.SOURCE, Fragment.Output.HASH, List.of(), 0, 0)));
+        SchedulingInput input = new SchedulingInput(
+                new MembershipView(workers, calibrationMicros),
+                workers.getFirst(),
+                replicaSetId -> IntStream.range(0, 3)
+                        .mapToObj(offset -> "worker-" + (replicaSetId + offset) % WORKER_COUNT)
+                        .toList(),
+                (worker, _) -> !restoringNames.contains(worker.name()),
+                exclusions,
+                history,
+                1,
+                4_000_000,
+                true,
+                new SplittableRandom(1),
+                Map.of());
+        return FragmentScheduler.createSchedule(plan, _ -> files, input);
+    }
+
+    private void setWorker(int index, WorkerState state, boolean isSlow) {
+        WorkerInfo worker = workers.get(index);
+        workers.set(index, new WorkerInfo(worker.name(), 1, worker.address(), worker.rack(), state, 0, isSlow, false));
+    }
+
+    private static List<DataFile> createFiles(int fileCount, long rowCount, int replicaSetCount) {
+        return IntStream.range(0, fileCount)
+                .mapToObj(index -> new DataFile(index, 1, rowCount, 0, index % replicaSetCount, 0, List.of()))
+                .toList();
+    }
+
+    private static List<String> getNames(List<Participant> participants) {
+        return participants.stream()
+                .map(participant -> participant.getWorker().name())
+                .toList();
+    }
+}

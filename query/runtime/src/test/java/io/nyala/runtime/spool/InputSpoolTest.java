@@ -1,0 +1,78 @@
+package io.nyala.runtime.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.memory.MemoryQuota;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(30)
+class InputSpoolTest {
+    private static final int CHUNK_BYTES = 128 << 10;
+    private static final int CAPACITY_BYTES = 4 * CHUNK_BYTES;
+
+    private static final MemoryQuota NO_MEMORY = new MemoryQuota(new MemoryPool(1L << 40), "results", 0);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            ints = {
+                0,
+                1,
+                CHUNK_BYTES - 1,
+                CHUNK_BYTES,
+                CAPACITY_BYTES - 1,
+                CAPACITY_BYTES,
+                CAPACITY_BYTES + 1,
+                20 * CAPACITY_BYTES + 7
+            })
+    void returnsTheInputOnceOrRepeatedlyIfItFits(int length) throws IOException {
+        byte[] input = new byte[length];
+        new Random(length).nextBytes(input);
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE);
+        try (InputSpool spool = new InputSpool(new ByteArrayInputStream(input), spools, CAPACITY_BYTES)) {
+            spool.getBufferedFuture(Long.MAX_VALUE).join();
+
+            assertThat(spool.openStream().readAllBytes()).isEqualTo(input);
+            assertThat(spools.getDiskBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
+            assertThat(spool.findCompleteSize().isPresent()).isEqualTo(length <= CAPACITY_BYTES);
+            if (length <= CAPACITY_BYTES) {
+                assertThat(spool.openStream().readAllBytes()).isEqualTo(input);
+            }
+        }
+        assertThat(spools.getDiskBytes()).isZero();
+    }
+
+    @Test
+    void aFailedInputIsNeverTakenForItsEnd() throws IOException {
+        InputStream failing = new ByteArrayInputStream(new byte[0]) {
+            @Override
+            public synchronized int read(byte[] buffer, int offset, int length) {
+                throw new NyalaException(SqlState.CONNECTION_FAILURE, "the client has gone");
+            }
+        };
+        InputStream source = new SequenceInputStream(new ByteArrayInputStream(new byte[2 * CHUNK_BYTES]), failing);
+        try (InputSpool spool =
+                new InputSpool(source, new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE), CAPACITY_BYTES)) {
+            assertThatThrownBy(spool.getBufferedFuture(Long.MAX_VALUE)::join)
+                    .hasMessageContaining("the client has gone");
+            assertThatThrownBy(spool.openStream()::readAllBytes).hasMessage("the client has gone");
+            assertThat(spool.findCompleteSize()).isEmpty();
+        }
+    }
+}

@@ -1,0 +1,332 @@
+package io.nyala.daemon.config;
+
+import static io.nyala.daemon.config.NodeRole.CATALOG;
+import static io.nyala.daemon.config.NodeRole.HEALTH;
+import static io.nyala.daemon.config.NodeRole.WORKER;
+
+import io.nyala.rpc.NodeAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One setting of a daemon. This declaration yields the command-line flag, the key in a configuration file, and the row
+ * in docs/configuration.md.
+ *
+ * @param defaultValue null if the setting is required, or if its description states a computed default
+ */
+public record DaemonSetting<T>(
+        String key,
+        String valueLabel,
+        Function<String, T> parser,
+        @Nullable String defaultValue,
+        Set<NodeRole> roles,
+        String description) {
+    private static final List<DaemonSetting<?>> SETTINGS = new ArrayList<>();
+    private static final Set<NodeRole> ALL = EnumSet.allOf(NodeRole.class);
+    private static final Function<String, Integer> PORT_PARSER = ValueParsers.createIntegerParser(1, 65_534);
+
+    public static final DaemonSetting<String> NAME = define(
+            "name",
+            "NAME",
+            ValueParsers::parseName,
+            null,
+            ALL,
+            "The node's name, which is unique in the cluster and never changes. Required.");
+    public static final DaemonSetting<Path> DATA_DIRECTORY = define(
+            "data-directory",
+            "DIRECTORY",
+            Path::of,
+            null,
+            EnumSet.of(WORKER, CATALOG),
+            "Where the node keeps its state. Required.");
+    public static final DaemonSetting<Path> IMPORT_DIRECTORY = define(
+            "import-directory",
+            "DIRECTORY",
+            Path::of,
+            null,
+            EnumSet.of(WORKER),
+            "The only directory that IMPORT FILES reads; it must be on the file system of data-directory. Default: import in data-directory.");
+    public static final DaemonSetting<String> RACK = define(
+            "rack",
+            "NAME",
+            Function.identity(),
+            null,
+            EnumSet.of(WORKER),
+            "The failure domain; replicas of a file go to different racks. Default: advertised-host.");
+    public static final DaemonSetting<String> BIND_ADDRESS = define(
+            "bind-address", "HOST", Function.identity(), "127.0.0.1", ALL, "The address on which all ports listen.");
+    public static final DaemonSetting<String> ADVERTISED_HOST = define(
+            "advertised-host",
+            "HOST",
+            Function.identity(),
+            null,
+            ALL,
+            "The host name or address at which other nodes reach this one. Default: bind-address, unless that is a wildcard.");
+    public static final DaemonSetting<Integer> PORT = define(
+            "port",
+            "PORT",
+            PORT_PARSER,
+            null,
+            ALL,
+            "The port for other nodes. Default: 7400 for a worker, 7410 for the health service, 7420 for a catalog replica.");
+    public static final DaemonSetting<Integer> HTTP_PORT = define(
+            "http-port",
+            "PORT",
+            PORT_PARSER,
+            null,
+            ALL,
+            "The port of the web page, /health and /metrics. Default: port + 1.");
+    public static final DaemonSetting<Integer> SQL_PORT =
+            define("sql-port", "PORT", PORT_PARSER, "5432", EnumSet.of(WORKER), "The port for PostgreSQL clients.");
+    public static final DaemonSetting<NodeAddress> HEALTH_ADDRESS = define(
+            "health-address",
+            "HOST:PORT",
+            NodeAddress::parse,
+            "127.0.0.1:7410",
+            EnumSet.of(WORKER, CATALOG),
+            "The advertised host and the port of the health service.");
+    public static final DaemonSetting<List<NodeAddress>> CATALOG_ADDRESSES = define(
+            "catalog-addresses",
+            "HOST:PORT,...",
+            ValueParsers::parseAddresses,
+            "127.0.0.1:7420",
+            EnumSet.of(WORKER, CATALOG),
+            "The advertised hosts and the ports of all catalog replicas, in the same order on every node.");
+    public static final DaemonSetting<Path> SECRET_FILE = define(
+            "secret-file",
+            "FILE",
+            Path::of,
+            null,
+            ALL,
+            "A file with the cluster secret: at least 16 characters, the same on every node. Required.");
+    public static final DaemonSetting<Boolean> BOOTSTRAP = define(
+            "bootstrap",
+            "BOOLEAN",
+            ValueParsers::parseBoolean,
+            "false",
+            EnumSet.of(CATALOG),
+            "Creates a new, empty catalog. Pass it to every replica at the first start of a cluster, and never again.");
+    public static final DaemonSetting<Path> ADMIN_PASSWORD_FILE = define(
+            "admin-password-file",
+            "FILE",
+            Path::of,
+            null,
+            EnumSet.of(CATALOG),
+            "A file with the first password of the role admin. Required with bootstrap.");
+    public static final DaemonSetting<Duration> DELETION_GRACE_PERIOD = define(
+            "deletion-grace-period",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "2h",
+            EnumSet.of(CATALOG),
+            "How long removed files stay on the workers. A query that runs for longer may fail.");
+    public static final DaemonSetting<Duration> WRITE_TIMEOUT = define(
+            "write-timeout",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "24h",
+            EnumSet.of(CATALOG),
+            "How long a write may stay uncommitted before it is aborted and its files are deleted.");
+    public static final DaemonSetting<String> TLS = define(
+            "tls",
+            "MODE",
+            ValueParsers.createChoiceParser("auto", "on", "off"),
+            "auto",
+            ALL,
+            "Whether all ports use TLS: on, off, or auto, which means on if bind-address is not a loopback address or tls-certificate-file is set. All nodes must agree.");
+    public static final DaemonSetting<Path> TLS_CERTIFICATE_FILE = define(
+            "tls-certificate-file",
+            "FILE",
+            Path::of,
+            null,
+            ALL,
+            "The node's certificate chain in PEM format, valid for advertised-host. Required with TLS.");
+    public static final DaemonSetting<Path> TLS_KEY_FILE = define(
+            "tls-key-file",
+            "FILE",
+            Path::of,
+            null,
+            ALL,
+            "The node's RSA or ECDSA private key in PKCS #8 PEM format. Required with TLS.");
+    public static final DaemonSetting<Path> TLS_AUTHORITY_FILE = define(
+            "tls-authority-file",
+            "FILE",
+            Path::of,
+            null,
+            ALL,
+            "The certificates, in PEM format, that sign those of all nodes. Required with TLS.");
+    public static final DaemonSetting<Integer> MAX_CONNECTIONS = define(
+            "max-connections",
+            "COUNT",
+            ValueParsers.createIntegerParser(1, 100_000),
+            "1000",
+            EnumSet.of(WORKER),
+            "The most client connections that this worker accepts at once.");
+    public static final DaemonSetting<Integer> QUERY_THREADS = define(
+            "query-threads",
+            "COUNT",
+            ValueParsers.createIntegerParser(1, 4096),
+            null,
+            EnumSet.of(WORKER),
+            "The threads that execute fragments. Default: the number of processors.");
+    public static final DaemonSetting<Long> QUERY_MEMORY = define(
+            "query-memory",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "The memory that all queries, loads and sessions on this worker may hold together. Default: half of the Java heap, and at most 1.5 GiB per processor.");
+    public static final DaemonSetting<Path> SPILL_DIRECTORY = define(
+            "spill-directory",
+            "DIRECTORY",
+            Path::of,
+            null,
+            EnumSet.of(WORKER),
+            "Where queries write the operator state that does not fit query-memory. Default: spill in data-directory.");
+    public static final DaemonSetting<Long> SPILL_LIMIT = define(
+            "spill-limit",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "The disk space that all queries on this worker may spill to together. Default: half of the space that is free at startup.");
+    public static final DaemonSetting<Long> SPOOL_LIMIT = define(
+            "spool-limit",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "The disk space that the query results and the COPY input on this worker may take together. Default: a quarter of the space that is free at startup.");
+    public static final DaemonSetting<Long> SPILL_THRESHOLD = define(
+            "spill-threshold",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "For tests: operators spill above this size even if memory is free. Default: none.");
+    public static final DaemonSetting<Long> FILE_CACHE_SIZE = define(
+            "file-cache-size",
+            "SIZE",
+            ValueParsers::parseSize,
+            "2g",
+            EnumSet.of(WORKER),
+            "The disk space for copies of other workers' files, such as those of small joined tables.");
+    public static final DaemonSetting<Long> DISK_RESERVE = define(
+            "disk-reserve",
+            "SIZE",
+            ValueParsers::parseSize,
+            "128m",
+            EnumSet.of(WORKER),
+            "The free disk space below which this worker accepts no new replicas.");
+    public static final DaemonSetting<Duration> REPAIR_DELAY = define(
+            "repair-delay",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "5min",
+            EnumSet.of(WORKER),
+            "How long a worker may be dead before its files are copied to other workers.");
+    public static final DaemonSetting<Long> REPAIR_RATE = define(
+            "repair-rate",
+            "SIZE",
+            ValueParsers::parseSize,
+            "50m",
+            EnumSet.of(WORKER),
+            "The bytes per second that this worker receives for repair.");
+    public static final DaemonSetting<Duration> SCRUB_INTERVAL = define(
+            "scrub-interval",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "6h",
+            EnumSet.of(WORKER),
+            "The pause between two passes that verify the checksums of this worker's files.");
+    public static final DaemonSetting<Duration> COMPACTION_DELAY = define(
+            "compaction-delay",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "5min",
+            EnumSet.of(WORKER),
+            "The interval between compaction rounds. A round merges the small files that the previous round saw too.");
+    public static final DaemonSetting<Integer> WARM_UP_ROUNDS = define(
+            "warm-up-rounds",
+            "COUNT",
+            ValueParsers.createIntegerParser(0, 10_000),
+            "40",
+            EnumSet.of(WORKER),
+            "How often a starting worker runs its sample queries on private tables, unless real queries arrive first. A local cluster sets 1.");
+    public static final DaemonSetting<Duration> WARM_UP_TIMEOUT = define(
+            "warm-up-timeout",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "5s",
+            EnumSet.of(WORKER),
+            "The time after which a worker joins the cluster and warms up further in the background. The first round always comes first.");
+    public static final DaemonSetting<Duration> DRAIN_TIMEOUT = define(
+            "drain-timeout",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "30s",
+            EnumSet.of(WORKER),
+            "How long a worker waits for running queries after SIGTERM.");
+    public static final DaemonSetting<Duration> SUSPECT_TIMEOUT = define(
+            "suspect-timeout",
+            "DURATION",
+            ValueParsers.createDurationParser(Duration.ofSeconds(1)),
+            "2500ms",
+            EnumSet.of(HEALTH),
+            "The silence after which peers are asked to probe a worker. Workers send a heartbeat every second.");
+    public static final DaemonSetting<Duration> PROBE_TIMEOUT = define(
+            "probe-timeout",
+            "DURATION",
+            ValueParsers.createDurationParser(Duration.ofMillis(100)),
+            "2s",
+            EnumSet.of(HEALTH),
+            "How long those peers wait for an answer before they confirm the worker's death.");
+    public static final DaemonSetting<String> LOG_LEVEL = define(
+            "log-level",
+            "LEVEL",
+            ValueParsers.createChoiceParser("error", "warn", "info", "debug"),
+            "info",
+            ALL,
+            "The least severe level that is logged to standard error: error, warn, info or debug.");
+    public static final DaemonSetting<Duration> SLOW_STATEMENT_THRESHOLD = define(
+            "slow-statement-threshold",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "10s",
+            EnumSet.of(WORKER),
+            "A statement that takes at least this long is logged with its query id, user and text.");
+    public static final DaemonSetting<Integer> PARENT_PID = define(
+            "parent-pid",
+            "PID",
+            ValueParsers.createIntegerParser(1, Integer.MAX_VALUE),
+            null,
+            ALL,
+            "The node exits when this process has ended, so that a crashed test leaves no node behind. Default: none.");
+
+    /** Returns the description, followed by the default value if one is declared. */
+    public String getHelpText() {
+        return defaultValue == null ? description : description + " Default: " + defaultValue + ".";
+    }
+
+    public static List<DaemonSetting<?>> getSettings() {
+        return List.copyOf(SETTINGS);
+    }
+
+    private static <T> DaemonSetting<T> define(
+            String key,
+            String valueLabel,
+            Function<String, T> parser,
+            @Nullable String defaultValue,
+            Set<NodeRole> roles,
+            String description) {
+        DaemonSetting<T> setting = new DaemonSetting<>(key, valueLabel, parser, defaultValue, roles, description);
+        SETTINGS.add(setting);
+        return setting;
+    }
+}

@@ -1,0 +1,99 @@
+package io.nyala.daemon.session;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.coordinator.client.ClientSession;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.client.Portal;
+import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.format.OutputBuffer;
+import io.nyala.coordinator.format.ResultFormats;
+import io.nyala.runtime.history.QueryHistory;
+import io.nyala.vector.type.DataType;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A session inside the worker's process, with the privileges of a role. It reads stale metadata rather than fail. */
+public final class LocalSession implements AutoCloseable {
+    private final ClientSession session;
+
+    public LocalSession(SessionProvider provider, String userName) {
+        session = provider.openSession(userName, Map.of("allow_stale_reads", "on"), new NoClient());
+    }
+
+    /** Runs a query whose parameters are text, and returns the boxed values of each row by column name. */
+    public List<Map<String, Object>> queryRows(String sql, String... parameters) {
+        session.prepareStatement("", sql, Collections.nCopies(parameters.length, DataType.TEXT));
+        session.bindPortal("", "", List.of((Object[]) parameters), ResultFormats.TEXT);
+        Portal portal = session.getPortal("");
+        List<ResultColumn> columns = portal.describeColumns().orElseThrow();
+        List<DataType> types = ResultColumn.getTypes(columns);
+        List<Map<String, Object>> rows = new ArrayList<>();
+        portal.execute(Long.MAX_VALUE, batch -> {
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                List<Object> values = batch.getRow(types, rowIndex);
+                Map<String, Object> row = new LinkedHashMap<>();
+                columns.forEach(column -> row.put(column.name(), values.get(row.size())));
+                rows.add(row);
+            }
+        });
+        session.commitImplicitTransaction();
+        return rows;
+    }
+
+    /** Runs one statement, and discards its rows. */
+    public void executeStatement(String sql) {
+        session.openScript(sql).forEach(portal -> portal.execute(Long.MAX_VALUE, _ -> {}));
+        session.commitImplicitTransaction();
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    private static final class NoClient implements ClientChannel {
+        @Override
+        public int getProcessId() {
+            return QueryHistory.UNLISTED_PROCESS_ID;
+        }
+
+        @Override
+        public long getRequestNanos() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public void sendNotice(Notice notice) {}
+
+        @Override
+        public InputStream beginCopyInput(boolean isBinary, int columnCount) {
+            throw createCopyError();
+        }
+
+        @Override
+        public void beginCopyOutput(boolean isBinary, int columnCount) {
+            throw createCopyError();
+        }
+
+        @Override
+        public void sendCopyRow(OutputBuffer row) {
+            throw createCopyError();
+        }
+
+        @Override
+        public void finishCopyOutput() {
+            throw createCopyError();
+        }
+
+        private static NyalaException createCopyError() {
+            return new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COPY needs a client connection");
+        }
+    }
+}
