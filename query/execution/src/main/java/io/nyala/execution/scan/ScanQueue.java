@@ -27,6 +27,7 @@ final class ScanQueue implements SourceFactory {
     private final List<ScanSplit> splits;
     private final OperatorContext context;
     private final boolean readsFiles;
+    private int readerCount;
     private int splitIndex;
     private long nextRow;
     private int prefetchIndex = 1;
@@ -55,13 +56,23 @@ final class ScanQueue implements SourceFactory {
     }
 
     @Override
-    public Source createSource() {
+    public synchronized Source createSource() {
+        readerCount++;
         return new ScanSource(this, store, program, context);
     }
 
     /** If false, the metadata's row counts and partition values are all that the scan needs. */
     boolean readsFiles() {
         return readsFiles;
+    }
+
+    /** Returns whether a source may end before the last piece, which it may unless all others have done so. */
+    synchronized boolean tryRemoveReader() {
+        if (readerCount == 1) {
+            return false;
+        }
+        readerCount--;
+        return true;
     }
 
     synchronized @Nullable Piece takePiece() {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One instance of a scan: takes pieces from the shared queue, opens their files, and reads their row groups. */
 final class ScanSource implements Source {
-    private static final long MIN_EAGERLY_CHARGED_BYTES = 8 << 20;
+    /** Pages up to this size need no grant. */
+    private static final long MIN_GRANTED_BYTES = 4 << 20;
 
     private final ScanQueue queue;
     private final FileStore store;
@@ -34,6 +35,7 @@ final class ScanSource implements Source {
     /** The index in the file of the first row of rowGroups. */
     private long nextRowIndex;
 
+    private long grantedBytes = MIN_GRANTED_BYTES;
     private long diskWaitCount;
     private boolean isFinished;
 
@@ -60,7 +62,7 @@ final class ScanSource implements Source {
                 }
             }
             Batch batch = getScanner().hasRows() ? getScanner().readBatch() : null;
-            chargeLargePages();
+            requestPageMemory();
             return batch;
         } catch (PendingReadException e) {
             pendingRead = e.getFuture();
@@ -98,7 +100,7 @@ final class ScanSource implements Source {
 
     /** Returns false if there is none, or if its file has yet to arrive. */
     private boolean openNextPiece() {
-        Piece next = pendingFile == null ? queue.takePiece() : piece;
+        Piece next = pendingFile == null ? takePiece() : piece;
         if (next == null) {
             isFinished = true;
             return false;
@@ -143,12 +145,18 @@ final class ScanSource implements Source {
         return file;
     }
 
-    /** Otherwise pages are charged when the next piece is opened, which a scan that waits for its consumer does not reach. */
-    private void chargeLargePages() {
+    /** Never fails. Without it, pages would be charged only when the next piece is opened. */
+    private void requestPageMemory() {
         long pageBytes = getScanner().getRetainedBytes();
-        if (pageBytes >= MIN_EAGERLY_CHARGED_BYTES && reservation != null) {
-            reservation.setBytes(pageBytes);
+        if (pageBytes > grantedBytes && reservation != null) {
+            grantedBytes = Math.max(MIN_GRANTED_BYTES, reservation.reserveUpTo(pageBytes));
         }
+    }
+
+    /** An instance whose pages have not been granted leaves the remaining pieces to the others, and so frees its pages. */
+    private @Nullable Piece takePiece() {
+        boolean exceedsGrant = scanner != null && scanner.getRetainedBytes() > grantedBytes;
+        return exceedsGrant && queue.tryRemoveReader() ? null : queue.takePiece();
     }
 
     private void closeFile() {

@@ -231,6 +231,25 @@ class OverloadTest {
         }
     }
 
+    /** The pages of one scan instance fit the role's limit, and those of two do not. */
+    @Test
+    void aScanWithLargePagesContinuesWithFewerInstances() throws SQLException {
+        List<String> names =
+                IntStream.range(0, 24).mapToObj(index -> "c" + index).toList();
+        cluster.executeSql(
+                0,
+                "CREATE TABLE measurements PARTITIONED BY (part) AS SELECT id / 60000 AS part, random() AS "
+                        + String.join(", random() AS ", names) + " FROM generate_series(0, 479999) AS series (id)");
+        cluster.executeSql(
+                0, "GRANT SELECT ON measurements TO analyst; ALTER ROLE analyst SET max_query_memory = '20MB'");
+        try (Connection analyst = logInAnalyst()) {
+            assertThat(queryValue(
+                            analyst,
+                            "SELECT count(*) FROM measurements WHERE " + String.join(" + ", names) + " >= -random()"))
+                    .isEqualTo("480000");
+        }
+    }
+
     private static void runClients(Client client) {
         IntStream.range(0, CLIENT_COUNT)
                 .mapToObj(index -> startClient(() -> cluster.openConnection(index % 2), client))
