@@ -50,6 +50,17 @@ require_maven() {
   command -v mvn >/dev/null || install_debian_packages maven
 }
 
+# Deletes the output of each module whose .proto files have changed, since protoc leaves the sources of removed messages.
+delete_stale_outputs() {
+  local generated_directory module
+  for generated_directory in "$nyala_home"/*/*/target/generated-sources/protobuf/io; do
+    module=${generated_directory%/target/*}
+    if [[ -n $(find "$module/src/main" -name '*.proto' -newer "$generated_directory" 2>/dev/null) ]]; then
+      rm -rf "$module/target"
+    fi
+  done
+}
+
 # Sets build_directory to the argument, or else to the up-to-date build, and sets its class_path and aot_cache.
 # shellcheck disable=SC2034,SC2120
 find_build() {
