@@ -63,6 +63,25 @@ finish the later scenarios of every run within 55 s.
 | Scans | 0 (two runs) | 0 | 2,298-3,475 | 185-1,776 |
 | COPY | 0 (one run) | 0 | 734 | 184-213 |
 
-The scans miss the target of 200 ms. They read 3 million rows and hold nothing, so they are short by estimate and never need a permit.
+The scans missed the target of 200 ms. They read 3 million rows and hold nothing, so they are short by estimate and never need a permit.
 The likely cause, not confirmed, is that each stays in the executors' short lane for 100 ms: 64 of them on four threads are 1.6 s.
-Counting the cost of expressions in the estimate is the next thing to try.
+
+## Expressions, and the pauses of the collector
+
+A call on values of variable width now counts as ten rows. One class by type was preferred to a table of costs per function, which every
+new function would have to maintain. Such a query leaves both short lanes but needs no permit: a dictionary or a selective filter can make
+the estimate far too high, and a lookup must not wait for a permit because it has a `LIKE`.
+
+What remained was the collector. Four workers with 1 GB heaps, on a busy machine, one run each of the groupings, joins and loads; the last row also ran the scans:
+
+| Heap | System time in young collections, s | In full collections, s | p99 beside groupings, ms | Beside joins, ms |
+|---|--:|--:|--:|--:|
+| Grows from 256 MB, and shrinks after full collections | 13.9 | 3.8 | 579 | 403 |
+| Does not shrink, huge pages | 14.9 | 0.3 | 344 | 227 |
+| **Touched at start** | 1.7 | 0.6 | 165 | 222 |
+
+`nyala worker` already reserved its first gigabyte for this reason. The launcher now does so if the user has chosen the heap.
+
+Three further changes were not measured apart. A permit counts the query's buffers in addition to its state, not the greater of the two,
+so fewer queries have live data in a collection. The virtual thread that receives a `COPY` yields its carrier after each chunk. The benchmark
+logs its 64 clients in before it starts the clock and gives them platform threads, since they shared the probes' carriers in the client process.

@@ -5,7 +5,8 @@ concurrent COPYs, or 70 stalled ones, filled a 1 GB heap, and the worker was dec
 
 **Quotas, not partitions.** Fixed partitions would be simpler, but would take about half of the pool from operators for buffers that
 are usually empty. Each kind of buffer has a limit and is charged to the one pool. The pool never evicts a quota, since it has many owners.
-The footer cache stayed outside: it is in a lower module, and already bounded.
+The footer and import caches are in a lower module and bound themselves, so the worker copies their size into a quota once a second.
+A listener would take the pool's lock whenever a file is opened.
 
 ## COPY
 

@@ -1,6 +1,6 @@
 # Spilling
 
-This entry describes the design as the code has it. The alternatives were not measured.
+The alternatives to the basic design were not measured. The later sections have the measurements.
 
 **Problem.** The pool's only reaction to pressure was to fail the largest query. On four workers with 1 GB heaps, `ORDER BY` over
 3 million rows failed.
@@ -16,3 +16,52 @@ nested loop for joins, an external sort for a huge group, and paged evaluation f
 
 **Testing.** `spill-threshold` makes operators spill above a tiny size although memory is free, so that small inputs, and the random
 queries against PostgreSQL, take the spilling paths.
+
+## The sort that seemed to hang
+
+The SORT case of `bin/benchmark operator spill` printed nothing for minutes. It was slow, not stuck: on a busy machine, 32 million rows
+on two workers took 142 s, and thread dumps showed progress. One node sorted everything, with an intermediate merge pass. Its log also showed
+that a second attempt had started at once, and ran beside the first to the end. The same happened to every other spilling query on that machine.
+With two attempts of a join in one 256 MB heap, the worker was once declared dead. A query that is estimated to spill is now not hedged.
+
+## Sorting across workers
+
+| Option | Objection |
+|---|---|
+| Sample the keys, shuffle by range, and concatenate | A further stage and round trip, and skewed keys unbalance the ranges. The rows pass through the coordinator anyway. Not built |
+| **Sort where the rows are, and merge on the coordinator** | The merge is on one node |
+
+The senders are ordinary fragments whose root is a sort. Each already has its own credit window, so the merge can leave one stream
+unread without blocking another. Sorted batches take an eighth of the window, because the merge holds several decoded batches of each of
+up to 250 senders. Backup scans are off for these fragments, since the outputs of a group are not one sorted stream. Below 8 MiB the coordinator
+still sorts, which keeps backup scans for small queries; that threshold is a guess.
+
+## The collector was the bottleneck
+
+Profiles of two workers with 256 MB heaps, two threads each and 32 million rows, on a machine with a load average of 60 to 150. One run each,
+so only the large differences mean something. The shares are of the first worker's processor time.
+
+| Change, cumulative | Case | Full collections, % | Spilled, MB |
+|---|---|--:|--:|
+| None, with second attempts | Join | 38 | 4,355 |
+| | Window | 22 | 1,848 |
+| One attempt, 256 partitions, a bounded write queue, reads of eight chunks | Join | 35 | 3,006 |
+| | Window | 14 | 1,654 |
+| All partitions spill once two thirds have | Join | 16 | 3,073 |
+| | Sort | 42 | 2,056 |
+| The merge reads one chunk at a time again, and a run is copied once | Sort | 7 | 2,138 |
+
+With 64 partitions, ten times the memory needed a second level, whose parts lived just long enough to be promoted. **The wrong guess** was that
+removing that level would be enough. Smaller partitions let the pool stay 70% full of unspilled ones for the whole query, and every full
+collection compacted them. Keeping them saves a tenth of the writes at most.
+
+Reading eight chunks at a time was a mistake for the merge, where 70 runs each held two reads: 165 MB stayed live in an old generation of 171 MB.
+
+A single window partition over a merge was first written twice on the coordinator, as input and as pages. Writing it once took the spilled
+bytes from 4,945 to 3,440 MB. The paging thread now reads its pages itself instead of waiting for an I/O thread. It still is one thread.
+
+## Pages of scans
+
+A heap histogram showed about 60 MB of byte arrays that the pool did not know. A scan charged its pages only when it opened its next piece.
+Charging them at once made query 4 of TPC-DS fail with 512 MB heaps: six scans with four instances each held 9 MB per instance. The charge is now a
+request that may be refused, and an instance without its grant leaves the remaining pieces to the others.

@@ -37,7 +37,7 @@ record JvmSizing(int processorCount, long memoryBytes) {
 
     /**
      * The part of an explicitly sized heap that a worker touches at start and keeps, as `nyala worker` does. Touching pages
-     * inside a collection triples its pause. See journal/admission.md.
+     * inside a collection lengthens its pause. See journal/admission.md.
      */
     private static final long RESERVED_HEAP_BYTES = 1L << 30;
 
