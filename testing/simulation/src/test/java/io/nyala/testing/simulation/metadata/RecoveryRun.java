@@ -272,6 +272,7 @@ final class RecoveryRun implements AutoCloseable {
                 .toList();
         simulator.runUntil("the cluster serves", SETTLE_TIMEOUT, () -> {
             if (mayFork) {
+                eraseForeignReplicas();
                 resolveForks();
             }
             MetadataState state = cluster.catalog
@@ -301,6 +302,14 @@ final class RecoveryRun implements AutoCloseable {
             waitFor(read);
             workload.checkSnapshot(name, read.join(), acknowledgedRows);
             workload.checkFiles(name, read.join());
+        }
+    }
+
+    /** An empty replica that has copied a foreign log takes its cluster id only later, when it applies that log. */
+    private void eraseForeignReplicas() {
+        if (cluster.catalog.names.stream().anyMatch(this::isForeign)) {
+            simulator.runFor(OPERATOR_DELAY);
+            cluster.catalog.names.stream().filter(this::isForeign).toList().forEach(this::restartWithEmptyDisk);
         }
     }
 
