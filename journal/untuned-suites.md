@@ -85,3 +85,19 @@ and comparing a 75-byte string take 25, 15 and 24 ns.
 | `like_count` | 950 MB at 1.15 ns, and 14 ns per row to search: 1,260 | 1,700-1,900 | Snappy's chain from tag to tag. Memory bandwidth would allow 100 ms |
 | `top_users` | Scan 100, runs 25, and 3 million times 9 ns twice and about 20 ns of exchange: 240 | 319 (idle) | The exchange, which one process does not have |
 | `top_urls` | Scan 1,100, and per row four hashes, five copies and half a comparison: 3,400 | 8,200 | Cache misses, the collector and the sockets. Sending hashes with the rows would save two hashes |
+
+## What remains
+
+The final run gave 0.87 and 0.75 on the tuned queries, and 1.08 and 0.82 on the holdout queries over the same data. The earlier 0.68
+for the sensor queries had six warm-up passes instead of four, so the first figures are within noise of their targets. The holdout
+queries were not profiled or tuned.
+
+| Query | Ratio | Likely cause and next step |
+|---|---|---|
+| `holdout_median_load` | 2.6-2.9 | Every value crosses an exchange, and `percentiles` merges its few groups on one worker. Count equal values instead |
+| `hourly_by_name_five_metrics`, `hourly_by_device` | 1.7-2.2 | On the shared machine, execution took half the time. The rest is formatting, sending and parsing the rows as text |
+| `holdout_northernmost`, sorted by device | 2.1 | A Top-N threshold of a floating-point key prunes no row group |
+| `top_urls` | 1.5-1.6 | See the rooflines |
+
+`LatenessDetector` compares a worker's queued time, summed over its threads, with half the elapsed time. With up to two remote scans
+on an oversubscribed machine, that started needless second attempts. It should also compare with the worker's processor time.
