@@ -88,8 +88,9 @@ and comparing a 75-byte string take 25, 15 and 24 ns.
 
 ## What remains
 
-The final run gave 0.87 and 0.75 on the tuned queries, and 1.08 and 0.82 on the holdout queries over the same data. The earlier 0.68
-for the sensor queries had six warm-up passes instead of four, so the first figures are within noise of their targets. The holdout
+The final run, of commit c5c34cf5, gave 0.87 and 0.75 on the tuned queries, and 1.08 and 0.82 on the holdout queries over the same data. The earlier 0.68
+for the sensor queries had six warm-up passes instead of four, and preceded the last changes to scheduling and to nullable ids.
+Which of those differences, or the machine, explains the gap was not measured. The holdout
 queries were not profiled or tuned.
 
 | Query | Ratio | Likely cause and next step |
