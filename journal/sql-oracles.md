@@ -91,3 +91,15 @@ subquery are unchanged. The random queries cannot find this kind, because they s
 |---|---|
 | A join on the key of `SELECT DISTINCT ON (k) k, generate_series(...)`, in schemas 41307 and 1042008 | PostgreSQL stops at the first match, as if `k` were unique. Without the join condition, or with `OFFSET 0`, it returns our rows. The generator now adds `OFFSET 0` |
 | `regexp_match('a', '((){1,1}?)*')`, in `FunctionDifferentialTest` with seed 11 and 40 samples | PostgreSQL drops the laziness of `{1,1}?` there. That seed still reports it |
+
+## Runs with views, prepared statements and time zones
+
+Each seed starts a run of 20 schemas. The code changed between the rows, and within the third and the last.
+
+| First seeds | Queries | Findings |
+|---|---:|---|
+| 31801, 31901 | 40,000 | None |
+| 41001 to 41501, in steps of 100 | 120,000 | The `DISTINCT ON` defect, once. 41301 passed when it was repeated with `OFFSET 0` |
+| 41601 to 41901 and 43001 to 43501, in steps of 100 | 200,000 | None |
+| 51001, after the speed work | 20,000 | None |
+| 42001 and 44001, with spilling forced | 20,000 | The same defect, once. 42001 passed when it was repeated |
