@@ -85,3 +85,6 @@ What remained was the collector. Four workers with 1 GB heaps, on a busy machine
 Three further changes were not measured apart. A permit counts the query's buffers in addition to its state, not the greater of the two,
 so fewer queries have live data in a collection. The virtual thread that receives a `COPY` yields its carrier after each chunk. The benchmark
 logs its 64 clients in before it starts the clock and gives them platform threads, since they shared the probes' carriers in the client process.
+
+On an idle machine, three runs then had a p99 of 125, 140 and 97 ms beside groupings, 142, 100 and 92 ms beside joins, 457, 85 and 36 ms
+beside scans, and 219, 144 and 181 ms beside loads. Two of the twelve miss 200 ms. The cause of the 457 ms is not known.

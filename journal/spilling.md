@@ -65,3 +65,11 @@ bytes from 4,945 to 3,440 MB. The paging thread now reads its pages itself inste
 A heap histogram showed about 60 MB of byte arrays that the pool did not know. A scan charged its pages only when it opened its next piece.
 Charging them at once made query 4 of TPC-DS fail with 512 MB heaps: six scans with four instances each held 9 MB per instance. The charge is now a
 request that may be refused, and an instance without its grant leaves the remaining pieces to the others.
+
+## Result
+
+Beside DuckDB at ten times the memory, the join went from 2.28 to 1.27, the full join from 2.42 to 1.43, and the window from 2.92 to 0.65.
+`docs/memory.md` has all cases. These are single runs, and the old ratios are from an earlier run, not from alternating ones. A run on a
+busier host, before the merge and the paged window were corrected, gave 1.56 for the join, 1.03 for the window and 3.41 for the single window
+partition, and 65 s for the sort. The full join's row is from that run, because the last one ended before DuckDB did; Nyala took 26.3 s in it.
+The shared result did not spill in that run, because the optimizer no longer stored it, so the case now has a volatile filter.
