@@ -161,6 +161,12 @@ procedure, only after the faults that can cause them. That change of the test wa
 | 8008 | Two empty catalog replicas joined a foreign one, and all workers halted | To those three it is that cluster after the loss of two disks |
 | 8013 | An old catalog disk brought back version 5931, an unacknowledged commit that an earlier recovery to 5930 had lost | No history is discarded automatically |
 
+The joint simulation, from first seed 500,000, passed all 43,200 orders of restart and 50,000 of the outages. Two of 10,000 seeded
+schedules ended in the situation of seed 8008: the simulated operator had looked for foreign replicas only once, before the empty ones
+had applied the foreign log. It now keeps looking, and the same 10,000 pass.
+
+The figures in `docs/guarantees.md` add up the last run of each seed, on successive commits. The last three runs, with 276 faults, were on `a69da86e`.
+
 ### Suspicions
 
 | | Result |
@@ -168,7 +174,7 @@ procedure, only after the faults that can cause them. That change of the test wa
 | Removed workers that form a read quorum behind a partition read stale | **Confirmed** on separate machines: version 11,274 instead of 11,328, with a dropped table. They cannot tell this from an outage through which P5 makes them serve. Not fixed; `nyala node remove` now names the risk. Frozen, or with one of them restarted, they refuse |
 | A foreign catalog disk without a cluster id blocks the catalog | Not beside two intact replicas, in three kinds of restart. Beside two empty ones it does; reads go on, nothing is lost, and the message blames the workers |
 | `removed_witness_reads_stale.py` exits with 1 | The refusal is right. Two restarted replicas and three silent witnesses are a possible set of holders with only two answers. After `nyala recover --without`, sync writes resume once all three are removed, and the resumed workers answer no read. Removing one of the three cannot be enough |
-| One failover took 6 s | Not reproduced, and not explained |
+| One failover took 6 s | **Explained, not fixed.** A leader that resumes after a freeze sometimes takes no part for 5 s, until Ratis logs "Failed to step down". If its successor fails meanwhile, no majority is left. Of 190 freezes that followed each other at once, 22 took 4.8 to 6.5 s |
 | Large imports on 250 machines ended with 40003 and took effect | Not reproduced. The outcome is within the promise; the cause of the delay is unknown |
 
 XX001 also appears when the intact replicas are merely unreachable and a restoring worker is the only one left, where 57P03 would say more.

@@ -94,4 +94,4 @@ median of four alternating runs' medians, with their range. The failover rows ar
 | First write after the leader is frozen | 1.36 s (1.04 to 1.54) | 1.29 s (0.82 to 6.07) |
 
 The one sample of 6.07 s is not explained; the next highest was 1.49 s. It did not recur in 60 further failovers (at most 1.8 s),
-which ran after a late replica had stopped deposing a new leader.
+which ran after a late replica had stopped deposing a new leader. [history-checker.md](history-checker.md#suspicions) has a cause that was found later.
