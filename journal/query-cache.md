@@ -57,3 +57,16 @@ writes, against the cache off: 1,120 used a cached result, 460 cached states, an
 Some freight templates have only about a thousand combinations of literals, so at 2,000 queries/s most of their "fresh" queries repeat.
 The driver therefore gives each fresh query its own `query_cache_tag`. The figures are in
 [performance-peers.md](../docs/performance-peers.md#repeated-queries).
+
+The limit of 3% without repeats is missed. After the changes to the map, ten alternating runs of 6 s at 1,200 queries/s on an idle
+machine, starting with partly cold code, gave these processor milliseconds per query:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `off` | 13.29 | 11.75 | 10.57 | 9.30 | 7.81 | 8.64 | 8.51 | 7.95 | 7.86 | 8.09 |
+| `on` | 14.27 | 11.05 | 10.54 | 9.24 | 9.18 | 9.04 | 9.15 | 8.13 | 8.16 | 9.07 |
+
+That is 4.3% over all and 7.9% over the last six, against 7.3% before, so those changes show no gain. At 250 queries/s on a shared
+machine, the last 11 of 22 pairs gave 3.9%. The profile covered only Java code. An untested explanation is the collector's work on
+entries that survive and are never read. The next thing to try is to store an entry only when its key is seen a second time, at the
+price of one more full execution per query.
