@@ -51,3 +51,19 @@ that need none: one comparison, a plain aggregate of a field, and `ON true`. The
 
 A script wrote files of random nested types with pyarrow and DuckDB, imported, loaded and exported them, and compared random
 paths, subscripts and subqueries with Python. In about 1,500 queries it found one defect: the padded rows of `unnest(map)` were not NULL.
+
+## Timings on a shared machine
+
+These are a guide only, and need repeating on an idle machine. They are CPU milliseconds from `bin/benchmark operator compare` at
+5 million rows and two threads, with only the changes above applied. The table is from one run.
+
+| Case | Nyala | DuckDB |
+|---|--:|--:|
+| `FLAT_COLUMN`, `STRUCT_FIELD` | 27, 32 | 27, 23 |
+| `FLAT_NULLABLE_COLUMN`, `STRUCT_NULLABLE_FIELD` | 43, 53 | 40, 45 |
+| `MAP_SUBSCRIPT` | 350 | 480 |
+| `LIST_SUBSCRIPT` | 200 | 590 |
+| `LIST_UNNEST` | 390 | 730 |
+
+The flat `SCAN_NUMBERS` took 80 to 90 before and 85 to 95 after, in three runs of 30 passes. In three runs of 6 passes, beside two other
+cases, it took 110 to 120 before and 150 to 180 after. A slower warm-up would explain that, but it was not profiled.
