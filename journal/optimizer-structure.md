@@ -30,6 +30,10 @@ changed 1 TPC-H plan and 19 TPC-DS plans. At scale factor 10, on four workers an
 The medians differ by +5% and -5%, and the ranges overlap. TPC-DS query 51 was 14 to 21% slower in each pair. Its plan is the
 same at scale factor 3, and the cause was not found.
 
+Later runs beside `dbed90a` did not confirm that: query 51 took 656 to 1,012 ms, against 891 to 1,057. At `5fc14c5`, TPC-H was 9% slower
+in two runs, and its query 13 took 750 ms instead of 400. The guess that G1 caused that was wrong, since the parallel collector gave 712 ms. The
+plan was the same. At `4d576cd8` it took 304 to 394 ms, and the change that cured it was not identified.
+
 ## Planning time
 
 A throwaway program planned 33 shapes at sizes from 100 to 1,600, on a shared machine, so only the growth means much.
