@@ -7,13 +7,15 @@ import java.util.Map;
 /**
  * The work of one query attempt on one node.
  *
- * @param cpuNanos the time that its tasks held a pool thread
- * @param queuedNanos the time that it had a runnable task and waited for a pool thread
+ * @param cpuNanos the processor time of its tasks
+ * @param queuedNanos the time that it waited for a first pool thread, plus the time that each of its threads was descheduled
+ * @param starvedNanos the elapsed time in which it had a runnable task but less than one processor
  * @param scannedRowCount the rows that table scans have emitted
  */
 public record ExecutionStatistics(
         long cpuNanos,
         long queuedNanos,
+        long starvedNanos,
         long peakMemoryBytes,
         long scannedRowCount,
         List<FragmentStatistics> fragments) {

@@ -113,6 +113,7 @@ final class QueryExecution implements QueryHandle {
         return new ExecutionStatistics(
                 queue.getCpuNanos(),
                 queue.getQueuedNanos(),
+                queue.getStarvedNanos(),
                 memory.getPeakBytes(),
                 scannedRowCount,
                 fragmentStatistics);

@@ -152,12 +152,12 @@ final class HostedAttempt implements StreamListener {
     synchronized NodeStatistics getStatistics() {
         NodeStatistics.Builder result = NodeStatistics.newBuilder().setElapsedNanos(host.getNanos() - arrivalNanos);
         if (handle == null) {
-            return result.setQueuedNanos(result.getElapsedNanos()).build();
+            return result.setStarvedNanos(result.getElapsedNanos()).build();
         }
         ExecutionStatistics statistics = handle.getStatistics();
         meterLoad(statistics);
         result.setCpuNanos(statistics.cpuNanos())
-                .setQueuedNanos(statistics.queuedNanos())
+                .setStarvedNanos(statistics.starvedNanos())
                 .setPeakMemoryBytes(statistics.peakMemoryBytes())
                 .setCachedFileCount(statistics.sumCounter(AggregateCache.CACHED_FILES_COUNTER))
                 .setRejectedFileCount(statistics.sumCounter(AggregateCache.REJECTED_FILES_COUNTER))

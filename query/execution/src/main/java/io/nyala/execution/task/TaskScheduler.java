@@ -48,6 +48,12 @@ public final class TaskScheduler implements AutoCloseable {
         private int runningTaskCount;
         private final AtomicLong cpuNanos = new AtomicLong();
         private final AtomicLong queuedNanos = new AtomicLong();
+        private final AtomicLong starvedNanos = new AtomicLong();
+
+        /** When runningTaskCount last became positive, or a slice last ended. */
+        private long accountedNanos;
+        /** The elapsed time of the running slices up to accountedNanos, less the processor time of the ended ones. */
+        private long deficitNanos;
 
         private QueryQueue(int roleId, boolean isBackground) {
             this.roleId = roleId;
@@ -60,6 +66,10 @@ public final class TaskScheduler implements AutoCloseable {
 
         public long getQueuedNanos() {
             return queuedNanos.get();
+        }
+
+        public long getStarvedNanos() {
+            return starvedNanos.get();
         }
 
         int getThreadCount() {
@@ -79,6 +89,18 @@ public final class TaskScheduler implements AutoCloseable {
                 lock.unlock();
             }
             LockSupport.unpark(idleThread);
+        }
+
+        /** Overlapping slices count as one interval, and the processor time of all of them is subtracted from it. */
+        private void recordSliceEnd(long sliceCpuNanos, long nowNanos) {
+            long oldDeficitNanos = deficitNanos;
+            deficitNanos += nowNanos - accountedNanos - sliceCpuNanos;
+            accountedNanos = nowNanos;
+            starvedNanos.addAndGet(Math.max(0, deficitNanos) - Math.max(0, oldDeficitNanos));
+            if (--runningTaskCount == 0) {
+                enqueueNanos = nowNanos;
+                deficitNanos = 0;
+            }
         }
 
         private boolean isEmpty() {
@@ -177,9 +199,7 @@ public final class TaskScheduler implements AutoCloseable {
             if (previousTask != null) {
                 QueryQueue previousQueue = previousTask.getQueue();
                 runnableQueries.recordSlice(previousQueue.roleId, thread.lastSliceNanos);
-                if (--previousQueue.runningTaskCount == 0) {
-                    previousQueue.enqueueNanos = System.nanoTime();
-                }
+                previousQueue.recordSliceEnd(thread.lastSliceNanos, System.nanoTime());
                 if (isRunnable) {
                     addTask(previousQueue, previousTask);
                 }
@@ -217,6 +237,8 @@ public final class TaskScheduler implements AutoCloseable {
         runnableTaskCount--;
         if (queue.runningTaskCount++ == 0) {
             queue.queuedNanos.addAndGet(nowNanos - queue.enqueueNanos);
+            queue.starvedNanos.addAndGet(nowNanos - queue.enqueueNanos);
+            queue.accountedNanos = nowNanos;
         }
         if (!queue.isEmpty()) {
             enqueueQuery(queue, nowNanos);

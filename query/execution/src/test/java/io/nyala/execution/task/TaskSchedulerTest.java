@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,6 +77,25 @@ class TaskSchedulerTest {
         group.submitTask(new WaitingTask(group, input));
         input.completeExceptionally(new IllegalStateException("input failed"));
         assertThat(reportedError.join()).hasMessageContaining("input failed");
+    }
+
+    @Test
+    void countsTheStarvedTimeOfOverlappingSlicesOnce() throws InterruptedException {
+        long startNanos = System.nanoTime();
+        TaskScheduler.QueryQueue queue = scheduler.createQueue(0, false);
+        TaskGroup group = new TaskGroup(queue, reportedError::complete, () -> false);
+        CompletableFuture<Void> secondTaskStarted = new CompletableFuture<>();
+        CompletableFuture<Void> delay =
+                secondTaskStarted.thenRunAsync(() -> {}, CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
+        group.submitAction(TaskGroup.READY, delay::join);
+        group.submitAction(TaskGroup.READY, () -> {
+            secondTaskStarted.complete(null);
+            delay.join();
+        });
+        while (queue.getQueuedNanos() < 300_000_000 || queue.getStarvedNanos() < 100_000_000) {
+            Thread.sleep(1);
+        }
+        assertThat(queue.getStarvedNanos()).isLessThan(System.nanoTime() - startNanos);
     }
 
     private TaskGroup createGroup() {

@@ -325,7 +325,7 @@ final class Attempt {
     private void recordProgress(int nodeIndex, NodeStatistics statistics) {
         recordSample(nodes.get(nodeIndex), statistics);
         lateness.recordProgress(nodeIndex, getLatenessNanos(getElapsedNanos()), statistics.getAreScansFinished(), (long)
-                ((double) statistics.getQueuedNanos() / tailFactor));
+                ((double) statistics.getStarvedNanos() / tailFactor));
     }
 
     private long getElapsedNanos() {

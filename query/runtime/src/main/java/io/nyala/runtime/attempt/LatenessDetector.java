@@ -31,7 +31,7 @@ final class LatenessDetector {
         long scanEndNanos = -1;
         long probeSentNanos = -1;
         long nextProbeNanos = PROBE_DELAY_NANOS;
-        long queuedNanos;
+        long starvedNanos;
         long exemptUntilNanos;
         boolean isFinished;
     }
@@ -64,11 +64,11 @@ final class LatenessDetector {
     }
 
     /** Records the answer to a probe. Probes of a responsive node thin out as the attempt gets older. */
-    void recordProgress(int nodeIndex, long nowNanos, boolean areScansFinished, long queuedNanos) {
+    void recordProgress(int nodeIndex, long nowNanos, boolean areScansFinished, long starvedNanos) {
         Node node = nodes.get(nodeIndex);
         node.probeSentNanos = -1;
         node.nextProbeNanos = nowNanos + Math.clamp(nowNanos / 2, PROBE_DELAY_NANOS, 1_000_000_000L);
-        node.queuedNanos = queuedNanos;
+        node.starvedNanos = starvedNanos;
         if (areScansFinished && node.scanEndNanos < 0) {
             node.scanEndNanos = nowNanos;
         }
@@ -126,7 +126,7 @@ final class LatenessDetector {
                                         expectedNanos + (double) (MIN_LATENESS_NANOS + toleranceNanos),
                                         expectedNanos * PEER_TIME_FACTOR);
                 boolean isStarved = scanners.size() <= MIN_PEER_COUNT
-                        && node.queuedNanos >= Math.max(MIN_LATENESS_NANOS, nowNanos / 2);
+                        && node.starvedNanos >= Math.max(MIN_LATENESS_NANOS, nowNanos / 2);
                 if (isBehindPeers || isStarved) {
                     slowIndexes.add(nodeIndex);
                 }

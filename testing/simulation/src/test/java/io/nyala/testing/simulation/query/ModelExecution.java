@@ -73,6 +73,7 @@ final class ModelExecution implements QueryHandle {
                 0,
                 0,
                 0,
+                0,
                 runs.stream()
                         .map(run -> new ExecutionStatistics.FragmentStatistics(
                                 run.assignment.fragment().id(), 1, 1, run.endNanos, List.of()))
