@@ -32,10 +32,26 @@ lets compaction fail the statement, and a failed commit cannot be retried inside
 
 A lock belongs to an open write, so everything that already closes writes releases it. The first benchmark ran without the restart and
 failed with 40001: compaction had merged the loader's files between the search and the lock. A long search could lose that race forever, so
-the fourth start locks the table first. `REPEATABLE READ` cannot start again, and still fails after a compaction.
+the fourth start locks the table first.
 
 `ConcurrentModificationTest` and `ModificationFaultTest` hold the schedules: a waiter on a deleted row, each kind of removal under a
 rewrite and the reverse, a deadlock, every way to end a transaction, a catalog restart under a lock, and a frozen holder that returns to commit.
+
+## Compaction under REPEATABLE READ
+
+Such a transaction cannot start again, so a compaction after its snapshot failed it with 40001, although no row had changed.
+
+| Option | Assessment, by reasoning |
+|---|---|
+| Every snapshot locks its tables against compaction | A read would need the catalog, and one idle `pg_dump` would stop all compaction |
+| Search the merged file | It may hold rows that the snapshot must not see, and a sorted merge keeps no row positions |
+| Restore the source files under their old ids | Undo and conflict detection derive a file's commit version from its id, which would then occur twice |
+| **Lock the merged file. At the commit, delete it and add a copy of its other sources** | Chosen |
+
+The catalog already records the sources of each merge, and keeps them as long as the snapshot. The copy is an ordinary write
+with three new replicas, so no format changes, and its row count is checked against the merged file's. It is made at the commit
+because only then is it known which sources the transaction leaves alone. `ModificationFaultTest` covers two successive merges, a
+sorted merge, a changed schema, savepoints, and a real conflict in the merged file.
 
 ## Comparison with PostgreSQL
 

@@ -60,6 +60,9 @@ public interface MetadataService {
     /** Announces changes that an open transaction will commit, so that their files stay replicated meanwhile. Never blocks. */
     default void announceChanges(List<? extends Change> changes) {}
 
+    /** Suspends the catalog's write timeout for writeId until abortWrite, while this worker is reachable. Never blocks. */
+    default void retainWrite(long writeId) {}
+
     /** Aborts the write in the background, unless it has been committed. Never blocks or throws. */
     void abortWrite(long writeId);
 

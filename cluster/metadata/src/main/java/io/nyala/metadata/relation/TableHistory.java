@@ -1,6 +1,8 @@
 package io.nyala.metadata.relation;
 
+import io.nyala.metadata.blob.Blob;
 import java.util.List;
+import java.util.Set;
 
 /** The earlier versions of tables that one snapshot can still read. They expire with the deletion of their files. */
 public interface TableHistory {
@@ -15,6 +17,15 @@ public interface TableHistory {
 
     /** Returns the tables that Change.UndropTable can restore, the most recently dropped first. */
     List<DroppedTable> listDroppedTables();
+
+    /** Follows the rows of fileIds through the retained compactions after baseVersion. */
+    CompactionTrace traceCompactions(int tableId, long baseVersion, Set<Long> fileIds);
+
+    /**
+     * @param currentFileIds hold exactly the rows of the traced files and of otherSourceIds. Another commit may have removed them
+     * @param sourceManifests list every file that those compactions removed
+     */
+    record CompactionTrace(Set<Long> currentFileIds, List<Long> otherSourceIds, List<Blob> sourceManifests) {}
 
     record DroppedTable(RelationHeader header, String schemaName) {}
 }

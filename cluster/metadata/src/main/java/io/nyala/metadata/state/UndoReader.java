@@ -2,6 +2,7 @@ package io.nyala.metadata.state;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.manifest.FileSelector;
@@ -10,6 +11,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -86,6 +88,36 @@ record UndoReader(MetadataState state) implements TableHistory {
                 .map(drop -> RetiredTable.decode(drop.entry))
                 .map(retired -> new DroppedTable(retired.table().getHeader(), retired.schemaName()))
                 .toList();
+    }
+
+    @Override
+    public CompactionTrace traceCompactions(int tableId, long baseVersion, Set<Long> fileIds) {
+        Set<Long> currentIds = new HashSet<>(fileIds);
+        List<Long> otherSourceIds = new ArrayList<>();
+        Set<Long> mergeVersions = new LinkedHashSet<>();
+        state.merges
+                .tailMap(Math.max(baseVersion, state.undoLog.oldestVersion()), false)
+                .forEach((version, merges) -> {
+                    for (Operation.RecordMerge merge : merges) {
+                        if (merge.sourceFileIds().stream().anyMatch(currentIds::contains)) {
+                            for (long sourceId : merge.sourceFileIds()) {
+                                if (!currentIds.remove(sourceId)) {
+                                    otherSourceIds.add(sourceId);
+                                }
+                            }
+                            currentIds.addAll(merge.mergedFileIds());
+                            mergeVersions.add(version);
+                        }
+                    }
+                });
+        return new CompactionTrace(
+                currentIds,
+                otherSourceIds,
+                mergeVersions.stream()
+                        .flatMap(version -> state.undoLog.entriesByVersion().getOrDefault(version, List.of()).stream())
+                        .filter(entry -> entry.kind() == UndoLog.Kind.FILES_REMOVED && entry.tableId() == tableId)
+                        .flatMap(entry -> entry.blobs().stream())
+                        .toList());
     }
 
     /** Returns the last drop of each table that is still dropped, by table id and oldest first. */

@@ -106,6 +106,11 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
+    public void retainWrite(long writeId) {
+        delegate.retainWrite(writeId);
+    }
+
+    @Override
     public void abortWrite(long writeId) {
         initialViewsByWriteId.remove(writeId);
         delegate.abortWrite(writeId);

@@ -1,9 +1,11 @@
 package io.nyala.analyzer.query;
 
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.SystemColumns;
@@ -26,6 +28,17 @@ public final class TableScans {
         columns.add(
                 new ScanColumn(allocator.allocateColumn("row_index", DataType.BIGINT), SystemColumns.ROW_INDEX, -1));
         return createScan(table, table.getId(), columns);
+    }
+
+    /** Keeps the rows of input whose column fileId is one of fileIds. */
+    public static PlanNode selectFiles(PlanNode input, Column fileId, List<Long> fileIds) {
+        return new PlanNode.Filter(
+                input,
+                new Expression.InList(
+                        fileId,
+                        fileIds.stream()
+                                .<Expression>map(id -> new Literal(id, DataType.BIGINT))
+                                .toList()));
     }
 
     private static List<ScanColumn> listColumns(TableMetadata table, ColumnAllocator allocator) {

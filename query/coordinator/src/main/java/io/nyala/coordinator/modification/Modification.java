@@ -11,7 +11,6 @@ import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.OptionalRule;
@@ -29,6 +28,8 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class Modification implements AutoCloseable {
     /** Above this many changed rows, repeating their query on the workers beats passing them through the coordinator. */
     private static final long MAX_SPOOLED_ROW_COUNT = 250_000;
-
-    /** Every worker receives the file ids of a lock, so a statement with more files locks the table. */
-    private static final int MAX_LOCKED_FILE_COUNT = 10_000;
 
     private enum Spooling {
         NEVER,
@@ -191,31 +189,15 @@ public final class Modification implements AutoCloseable {
 
     /** No other session sees a file that is not committed, so it needs no lock. */
     private boolean lockFiles(List<Long> fileIds) {
-        List<Long> committedIds = findFileIds(scope.committedSnapshot(), fileIds);
-        FileLocker locker = new FileLocker(context);
-        if (committedIds.size() <= MAX_LOCKED_FILE_COUNT) {
-            return committedIds.isEmpty() || locker.lockFiles(table.getId(), committedIds);
-        }
-        locker.lockTable(table.getId());
-        return findFileIds(context.getSession().getServices().metadata().getSnapshot(), committedIds)
-                        .size()
-                == committedIds.size();
-    }
-
-    private List<Long> findFileIds(MetadataSnapshot snapshot, List<Long> fileIds) {
-        return snapshot.findTable(table.getId())
-                .map(version -> Plans.mapList(version.findFilesById(fileIds), DataFile::fileId))
-                .orElse(List.of());
+        Set<Long> committedIds = scope.committedSnapshot().findTable(table.getId()).stream()
+                .flatMap(committed -> committed.findFilesById(fileIds).stream())
+                .map(DataFile::fileId)
+                .collect(Collectors.toSet());
+        return committedIds.isEmpty() || new FileLocker(context).lockRows(table.getId(), committedIds);
     }
 
     private WriteResult runWrite(PlanNode write, long expectedRowCount) {
-        WriteResult result = writer.runWrite(createPlan(write), context.getRunOptions(true, false))
-                .files();
-        if (result.getRowCount() != expectedRowCount) {
-            throw new IllegalStateException("%s wrote %d rows instead of %d"
-                    .formatted(statement.command(), result.getRowCount(), expectedRowCount));
-        }
-        return result;
+        return writer.writeExactRowCount(createPlan(write), expectedRowCount);
     }
 
     private Plan createPlan(PlanNode root) {

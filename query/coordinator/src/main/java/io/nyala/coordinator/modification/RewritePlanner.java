@@ -107,7 +107,7 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
         Expression condition = project.input() instanceof Filter filter ? filter.condition() : Literal.TRUE;
         Column isChanged = scope.columnAllocator().allocateColumn("is_changed", DataType.BOOLEAN);
         return new MarkedRows(
-                Plans.appendColumns(selectFiles(scan, rows.fileId(), fileIds), Map.of(isChanged, condition)),
+                Plans.appendColumns(TableScans.selectFiles(scan, rows.fileId(), fileIds), Map.of(isChanged, condition)),
                 scan,
                 isChanged,
                 Plans.getAssignments(project));
@@ -118,17 +118,12 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
         Column fileId = scan.outputs().get(rows.table().getColumns().size());
         PlanNode join = Plans.createJoin(
                 JoinKind.LEFT,
-                selectFiles(scan, fileId, fileIds),
-                selectFiles(rows.root(), rows.fileId(), fileIds),
+                TableScans.selectFiles(scan, fileId, fileIds),
+                TableScans.selectFiles(rows.root(), rows.fileId(), fileIds),
                 List.of(
                         new Comparison(ComparisonOperator.EQUAL, fileId, rows.fileId()),
                         new Comparison(ComparisonOperator.EQUAL, scan.outputs().getLast(), rows.rowIndex())));
         return new MarkedRows(join, scan, new Not(new IsNull(rows.rowIndex())), Map.of());
-    }
-
-    private static PlanNode selectFiles(PlanNode input, Column fileId, List<Long> fileIds) {
-        return new Filter(
-                input, new Expression.InList(fileId, Plans.mapList(fileIds, id -> new Literal(id, DataType.BIGINT))));
     }
 
     private static Expression selectValue(MarkedRows marked, Column newValue, Expression oldValue) {

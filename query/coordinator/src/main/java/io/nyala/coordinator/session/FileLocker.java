@@ -11,6 +11,7 @@ import io.nyala.runtime.setting.Setting;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -20,6 +21,12 @@ public final class FileLocker {
 
     /** A waiter repeats its request at this interval, so that it fails like any write if the catalog is unreachable. */
     private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(1);
+
+    /** Every worker receives the file ids of a lock, so a statement with more files locks the table. */
+    private static final int MAX_LOCKED_FILE_COUNT = 10_000;
+
+    /** After compaction has won the race for the files this many times, lockRows locks the table. */
+    private static final int MAX_FILE_LOCK_ATTEMPTS = 3;
 
     private final StatementContext context;
     private final Session session;
@@ -37,8 +44,44 @@ public final class FileLocker {
         lockFiles(tableId, List.of());
     }
 
+    /**
+     * Returns false if one of fileIds has left the table. Under REPEATABLE READ, which cannot start again, this locks the files
+     * that compaction has merged them into, for CompactionReversal.
+     */
+    public boolean lockRows(int tableId, Set<Long> fileIds) {
+        MetadataSnapshot pinned = context.getTransaction().getPinnedSnapshot();
+        Set<Long> currentIds = fileIds;
+        for (int attemptCount = 0; !lockFilesOrTable(tableId, List.copyOf(currentIds), attemptCount); attemptCount++) {
+            Set<Long> successorIds = pinned == null
+                    ? currentIds
+                    : metadata.getSnapshot()
+                            .getHistory()
+                            .traceCompactions(tableId, pinned.getVersion(), fileIds)
+                            .currentFileIds();
+            if (successorIds.equals(currentIds)) {
+                return false;
+            }
+            currentIds = successorIds;
+        }
+        return true;
+    }
+
+    private boolean lockFilesOrTable(int tableId, List<Long> fileIds, int attemptCount) {
+        if (fileIds.size() <= MAX_LOCKED_FILE_COUNT && attemptCount < MAX_FILE_LOCK_ATTEMPTS) {
+            return lockFiles(tableId, fileIds);
+        }
+        lockTable(tableId);
+        return containsFiles(metadata.getSnapshot(), tableId, fileIds);
+    }
+
+    private static boolean containsFiles(MetadataSnapshot snapshot, int tableId, List<Long> fileIds) {
+        return snapshot.findTable(tableId)
+                .filter(table -> table.findFilesById(fileIds).size() == fileIds.size())
+                .isPresent();
+    }
+
     /** Returns false if one of fileIds has left the table. Later snapshots of the session include the lock. */
-    public boolean lockFiles(int tableId, List<Long> fileIds) {
+    private boolean lockFiles(int tableId, List<Long> fileIds) {
         Change.LockFiles lock = new Change.LockFiles(
                 context.getTransaction().getLockWriteId(session.getCatalogCalls()::beginWrite), tableId, fileIds);
         long startNanos = System.nanoTime();
@@ -49,9 +92,7 @@ public final class FileLocker {
             MetadataSnapshot snapshot = metadata.getSnapshot();
             boolean isNewVersion = snapshot.getVersion() > checkedVersion;
             if (isNewVersion) {
-                if (snapshot.findTable(tableId)
-                        .filter(table -> table.findFilesById(fileIds).size() == fileIds.size())
-                        .isEmpty()) {
+                if (!containsFiles(snapshot, tableId, fileIds)) {
                     return false;
                 }
                 checkedVersion = snapshot.getVersion();

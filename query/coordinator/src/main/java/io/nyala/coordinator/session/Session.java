@@ -295,7 +295,8 @@ public final class Session implements ClientSession {
                 context.getTrackedQuery();
                 context.flushRows();
             }
-            current.commit(catalogCalls).ifPresent(this::recordCommit);
+            current.commit(catalogCalls, CompactionReversal.writeCopies(context))
+                    .ifPresent(this::recordCommit);
         } catch (RuntimeException e) {
             context.finishStatement(e);
             current.getWriteQueryIds()
@@ -355,8 +356,13 @@ public final class Session implements ClientSession {
     }
 
     CatalogView createCatalogView(MetadataSnapshot committedSnapshot) {
+        return createCommittedView(getTransaction().applyChanges(committedSnapshot));
+    }
+
+    /** Unlike createCatalogView, adds neither the transaction's changes nor the temporary relations to snapshot. */
+    CatalogView createCommittedView(MetadataSnapshot snapshot) {
         return new CatalogView(
-                getTransaction().applyChanges(committedSnapshot),
+                snapshot,
                 roleId,
                 new CatalogView.Environment(
                         settings,

@@ -170,7 +170,7 @@ public final class StatementContext {
     }
 
     public Plan createPlan(SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns) {
-        session.getTemporarySchema().checkReads(planScope.committedSnapshot(), root);
+        session.getTemporarySchema().checkReads(root);
         getTransaction().recordReads(this, planScope.committedSnapshot(), root);
         return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, createPlanningContext(planScope)), root);
     }
@@ -394,8 +394,16 @@ public final class StatementContext {
         }
     }
 
+    /** Returns a scope without the transaction's changes. */
+    SnapshotScope createCommittedScope(MetadataSnapshot snapshot) {
+        return createScope(snapshot, session.createCommittedView(snapshot));
+    }
+
     private SnapshotScope createScope(MetadataSnapshot committedSnapshot) {
-        CatalogView catalog = session.createCatalogView(committedSnapshot);
+        return createScope(committedSnapshot, session.createCatalogView(committedSnapshot));
+    }
+
+    private SnapshotScope createScope(MetadataSnapshot committedSnapshot, CatalogView catalog) {
         EvaluationContext evaluationContext = new EvaluationContext(
                 session.getSettings().getZone(),
                 getTransaction().getStartMicros(),

@@ -67,6 +67,16 @@ public final class TableWriteRunner {
         }
     }
 
+    /** Like runWrite, for a rewrite of existing rows, whose number is known. */
+    public WriteResult writeExactRowCount(Plan plan, long expectedRowCount) {
+        WriteResult result = runWrite(plan, context.getRunOptions(true, false)).files();
+        if (result.getRowCount() != expectedRowCount) {
+            throw new IllegalStateException("the rewrite of table %s wrote %d rows instead of %d"
+                    .formatted(table.getName(), result.getRowCount(), expectedRowCount));
+        }
+        return result;
+    }
+
     public void appendFiles(WriteResult result) {
         if (!result.files().isEmpty()) {
             context.addChange(new Change.AddFiles(table.getId(), result.files(), result.statistics()));

@@ -70,7 +70,8 @@ public final class TemporarySchema {
     }
 
     /** Throws if the unoptimized plan root reads a table whose files the catalog has had deleted. */
-    void checkReads(MetadataSnapshot snapshot, PlanNode root) {
+    void checkReads(PlanNode root) {
+        MetadataSnapshot snapshot = metadata.getSnapshot();
         TemporaryRelations current = relations;
         if (current == null || current.getWriteIds().stream().noneMatch(snapshot::isWriteClosed)) {
             return;
@@ -80,9 +81,10 @@ public final class TemporarySchema {
                     && current.getWriteIds((int) scan.tableId()).stream().anyMatch(snapshot::isWriteClosed)) {
                 throw new NyalaException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "temporary table \"%s\" has expired: it has rows that are older than the catalog's write-timeout"
+                                "temporary table \"%s\" has expired: the catalog has aborted the write of its rows"
                                         .formatted(scan.tableName()))
-                        .withHint("Truncate or drop the table, and fill it again.");
+                        .withHint(
+                                "This happens if the session's worker is unreachable for write-timeout. Truncate or drop the table, and fill it again.");
             }
         }
     }
@@ -112,6 +114,7 @@ public final class TemporarySchema {
             relations.getWriteIds().stream()
                     .filter(writeId -> !retainedIds.contains(writeId))
                     .forEach(metadata::abortWrite);
+            retainedIds.forEach(metadata::retainWrite);
             relations = newRelations;
             commitActionsByTableId.keySet().removeIf(tableId -> newRelations.findRelation(tableId) == null);
         }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -237,14 +238,27 @@ public final class Transaction {
         return writeQueryIds;
     }
 
+    /** Returns the files of this transaction's Change.DeleteFiles, by table id. */
+    Map<Integer, Set<Long>> groupDeletedFileIds() {
+        Map<Integer, Set<Long>> fileIdsByTableId = new LinkedHashMap<>();
+        for (Change change : changes) {
+            if (change instanceof Change.DeleteFiles delete) {
+                fileIdsByTableId
+                        .computeIfAbsent(delete.tableId(), _ -> new HashSet<>())
+                        .addAll(delete.fileIds());
+            }
+        }
+        return fileIdsByTableId;
+    }
+
     Map<Integer, InsertBuffer> getInsertBuffers() {
         return insertBuffers;
     }
 
     /** Returns nothing if there was nothing to commit. The caller must have flushed the row buffers. */
-    Optional<CommitResult> commit(CatalogCalls catalogCalls) {
+    Optional<CommitResult> commit(CatalogCalls catalogCalls, CompactionReversal reversal) {
         if (!temporarySchema.isCreated() || changes.isEmpty()) {
-            return commitToCatalog(catalogCalls);
+            return commitToCatalog(catalogCalls, reversal);
         }
         MetadataSnapshot committedSnapshot = requireNonNull(baseSnapshot);
         addChanges(committedSnapshot, temporarySchema.listCommitChanges(applyChanges(committedSnapshot)));
@@ -260,7 +274,7 @@ public final class Transaction {
         writeIds.removeAll(temporaryWriteIds);
         boolean isApplied = false;
         try {
-            Optional<CommitResult> result = commitToCatalog(catalogCalls);
+            Optional<CommitResult> result = commitToCatalog(catalogCalls, reversal);
             isApplied = result.filter(CommitResult::duplicateLabel).isEmpty();
             return result;
         } finally {
@@ -279,7 +293,7 @@ public final class Transaction {
         }
     }
 
-    private Optional<CommitResult> commitToCatalog(CatalogCalls catalogCalls) {
+    private Optional<CommitResult> commitToCatalog(CatalogCalls catalogCalls, CompactionReversal reversal) {
         boolean isSync = settings.isEnabled(Setting.SYNC_MODE);
         Optional<CommitResult> result = Optional.empty();
         if (changes.isEmpty()) {
@@ -290,6 +304,7 @@ public final class Transaction {
             writeIds.clear();
             addLabels();
             releaseColumnIds();
+            reversal.rebaseChanges(changes);
             changes.add(new Change.RecordTime(Session.getNowMicros()));
             result = Optional.of(catalogCalls.commitChanges(
                     BulkCommits.limitBounds(prependVerifications(!isBlock && statementCount == 1)),

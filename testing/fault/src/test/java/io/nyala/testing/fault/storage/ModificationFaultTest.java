@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,51 @@ class ModificationFaultTest {
         }
         waitUntilMerged("locked");
         assertThat(cluster.query("SELECT sum(id) FROM locked")).containsExactly("82");
+    }
+
+    @Test
+    void repeatableReadChangesRowsThatCompactionHasMerged() throws SQLException {
+        List<String> tableNames = List.of("plain", "sorted", "emptied", "pruned", "contended");
+        for (String name : tableNames) {
+            cluster.query(
+                    "CREATE TABLE %s (id integer, n integer, part integer) PARTITIONED BY (part)".formatted(name));
+            cluster.query("INSERT INTO %s VALUES (1, 0, 1), (2, 0, 1), (3, 0, 2)".formatted(name));
+            cluster.query("INSERT INTO %s VALUES (4, 0, 1), (5, 0, 1)".formatted(name));
+        }
+        try (Connection connection = cluster.nodes().openConnection(1)) {
+            executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE plain");
+            cluster.query("ALTER TABLE sorted SORT BY (id); ALTER TABLE plain ADD note text, ALTER n TYPE bigint");
+            cluster.query("INSERT INTO plain VALUES (6, 1e10, 1, 'late')");
+            for (int round = 0; round < 2; round++) {
+                for (int count = 0; count < 3; count++) {
+                    cluster.query(tableNames.stream()
+                            .map("INSERT INTO %s VALUES (10, 1, 1);"::formatted)
+                            .collect(Collectors.joining()));
+                }
+                tableNames.forEach(ModificationFaultTest::waitUntilMerged);
+            }
+            cluster.query("UPDATE contended SET n = 7 WHERE id = 1");
+            for (String name : List.of("plain", "sorted", "pruned")) {
+                executeSql(connection, "DELETE FROM %s WHERE id IN (1, 3, 10)".formatted(name));
+                executeSql(connection, "SAVEPOINT s; DELETE FROM %s; ROLLBACK TO s".formatted(name));
+                executeSql(connection, "UPDATE %s SET n = 100, part = 3 WHERE id = 2".formatted(name));
+            }
+            executeSql(connection, "DELETE FROM sorted WHERE id = 4; DELETE FROM emptied; SAVEPOINT s");
+            assertThatThrownBy(() -> executeSql(connection, "DELETE FROM contended WHERE id = 1"))
+                    .hasFieldOrPropertyWithValue("SQLState", "40001");
+            executeSql(connection, "ROLLBACK TO s; ALTER TABLE pruned DROP PARTITION (part = 3)");
+            assertThatThrownBy(() -> cluster.query("SET lock_timeout = 20; DELETE FROM plain WHERE id = 6"))
+                    .hasFieldOrPropertyWithValue("SQLState", "55P03");
+            assertThat(executeSql(connection, "SELECT sum(id) FROM plain")).containsExactly(List.of("11"));
+            executeSql(connection, "COMMIT");
+        }
+        String summary = "SELECT id, sum(n) FROM %s GROUP BY id ORDER BY id";
+        assertThat(cluster.query(summary.formatted("plain")))
+                .containsExactly("2|100", "4|0", "5|0", "6|10000000000", "10|6");
+        assertThat(cluster.query("SELECT max(note) FROM plain")).containsExactly("late");
+        assertThat(cluster.query(summary.formatted("sorted"))).containsExactly("2|100", "5|0", "10|6");
+        assertThat(cluster.query(summary.formatted("emptied"))).containsExactly("10|6");
+        assertThat(cluster.query(summary.formatted("pruned"))).containsExactly("4|0", "5|0", "10|6");
     }
 
     @Test
