@@ -42,7 +42,7 @@ holders, because the weakest majority of each group is the worst set; a test com
 | Commits without sync | Make recovery wait for both replicas of every majority: a restarted replica plus a dead one would then block although all witnesses run. Wait for one witness: a single replica would need all witnesses at every restart. **All three replicas, or the witness majority, whichever is first** | The last. Any two replicas include an intact one, so recovery is unchanged. The cost: with one replica, or one down, such commits need the witnesses |
 | A restarted witness while the catalog is down | Never counts: two sequential restarts of three workers stop reads. **Counts after passing the fence** | The latter, which needs `ReportValidator`: see below |
 | An empty disk that has copied a stale peer and restarts | It looks like an intact disk | A marker file until it has caught up |
-| A removed, frozen witness | Stands in for a missing vote: stale reads. Never lowers the majority: writes stay blocked | min(majority, remaining). Repliers that were all paused do not suffice by themselves |
+| A removed, frozen witness | Stands in for a missing vote: stale reads. Never lowers the majority: writes stay blocked | min(majority, remaining), [later replaced](witness-removal.md). Repliers that were all paused do not suffice by themselves |
 | A forked worker | Exit: a supervisor restarts it in a loop, and the alert is gone | It stays up, disconnected, with `/health` |
 
 Removing one of three frozen witnesses of five cannot unblock sync writes. The three are a read quorum, and behind a partition they

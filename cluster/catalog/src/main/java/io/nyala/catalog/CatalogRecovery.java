@@ -19,15 +19,8 @@ import java.util.stream.Stream;
 public record CatalogRecovery(RpcTransport transport, List<NodeAddress> catalogAddresses) {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
-    /**
-     * Returns the combined answer of the reachable replicas, and throws unless they are a majority.
-     *
-     * @param abandonedNames the nodes to go on without, for the next seconds; empty only asks
-     */
-    public RecoveryResponse sendRequest(List<String> abandonedNames) {
-        RecoveryRequest request = RecoveryRequest.newBuilder()
-                .addAllAbandonedNames(abandonedNames)
-                .build();
+    /** Returns the combined answer of the reachable replicas, and throws unless they are a majority. An empty request changes nothing. */
+    public RecoveryResponse sendRequest(RecoveryRequest request) {
         List<CompletableFuture<Optional<RecoveryResponse>>> replies = catalogAddresses.stream()
                 .map(address -> transport
                         .getConnection(address, Lane.CONTROL)
@@ -51,6 +44,8 @@ public record CatalogRecovery(RpcTransport transport, List<NodeAddress> catalogA
                         .mapToLong(RecoveryResponse::getVersion)
                         .max()
                         .orElseThrow())
+                .addAllAwaitedWitnessNames(
+                        mergeNames(responses.stream().map(RecoveryResponse::getAwaitedWitnessNamesList)))
                 .setStatus(RecoveryStatus.newBuilder()
                         .addAllAwaitedNames(mergeNames(statuses.stream().map(RecoveryStatus::getAwaitedNamesList)))
                         .addAllForkedNames(mergeNames(statuses.stream().map(RecoveryStatus::getForkedNamesList)))

@@ -48,8 +48,7 @@ final class NodeCommand {
             System.out.println("Removed " + name + ".");
             if (!state.equals("alive")) {
                 System.out.println(
-                        "Stop " + name
-                                + " if it is only cut off: removed workers that reach only each other may answer reads from old metadata.");
+                        "If half or more of the witnesses are lost, sync writes resume only after \"nyala recover --powered-off\".");
             }
         }
     }

@@ -7,6 +7,7 @@ import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NetworkConfig;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
+import io.nyala.metadata.proto.RecoveryRequest;
 import io.nyala.metadata.proto.RecoveryResponse;
 import io.nyala.rpc.netty.NettyTransport;
 import java.nio.file.Path;
@@ -20,15 +21,16 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The only way to make the catalog serve without the evidence of the recovery rule. */
+/** The only way to make the catalog serve, or replace witnesses, without the evidence of the recovery rule. */
 @Command(
         name = "recover",
         description =
-                "Shows the nodes that a restarted catalog waits for. With --without, goes on without them, which may lose commits.")
+                "Shows the nodes that the catalog waits for. With --without or --powered-off, goes on without them.")
 final class RecoverCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(30);
 
     @Option(
             names = "--config",
@@ -45,6 +47,14 @@ final class RecoverCommand implements Callable<Integer> {
             description = "The awaited nodes to give up: workers by name, and catalog replicas by address.")
     private List<String> abandonedNames = new ArrayList<>();
 
+    @Option(
+            names = "--powered-off",
+            split = ",",
+            paramLabel = "WORKER",
+            description =
+                    "States that the awaited witnesses do not run, and replaces them. If they are only cut off, their clients read stale data.")
+    private List<String> poweredOffNames = new ArrayList<>();
+
     @Override
     public Integer call() throws InterruptedException {
         Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(DaemonSetting.NAME.key(), "recover"));
@@ -54,18 +64,36 @@ final class RecoverCommand implements Callable<Integer> {
                     new CatalogRecovery(transport, settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
             RecoveryResponse response = waitForResponse(
                     recovery,
-                    List.of(),
+                    RecoveryRequest.getDefaultInstance(),
                     STATUS_TIMEOUT,
-                    answer -> !answer.getStatus().getReason().isEmpty());
+                    answer -> answer.getServing()
+                            || !answer.getStatus().getReason().isEmpty());
             if (!response.getServing() && !abandonedNames.isEmpty()) {
                 checkNames(listBlockingNames(response));
                 System.out.println(describeLoss(abandonedNames, response.getVersion()));
                 response = waitForResponse(
                         recovery,
-                        abandonedNames,
+                        RecoveryRequest.newBuilder()
+                                .addAllAbandonedNames(abandonedNames)
+                                .build(),
                         RECOVERY_TIMEOUT,
-                        answer -> !abandonedNames.containsAll(listBlockingNames(answer))
-                                && listBlockingNames(answer).stream().noneMatch(abandonedNames::contains));
+                        answer -> answer.getServing()
+                                || (!abandonedNames.containsAll(listBlockingNames(answer))
+                                        && listBlockingNames(answer).stream().noneMatch(abandonedNames::contains)));
+            }
+            if (!poweredOffNames.isEmpty() && waitsOnlyForPoweredOffWitnesses(response)) {
+                System.out.println(describeStaleReadRisk(poweredOffNames));
+                response = waitForResponse(
+                        recovery,
+                        RecoveryRequest.newBuilder()
+                                .addAllPoweredOffNames(poweredOffNames)
+                                .build(),
+                        REPLACEMENT_TIMEOUT,
+                        answer -> answer.getServing() && !waitsOnlyForPoweredOffWitnesses(answer));
+            }
+            if (response.getAwaitedWitnessNamesCount() > 0) {
+                printWitnessWait(response.getAwaitedWitnessNamesList());
+                return poweredOffNames.isEmpty() && !abandonedNames.isEmpty() ? 0 : 1;
             }
             if (response.getServing()) {
                 System.out.println("The catalog serves metadata version " + response.getVersion() + ".");
@@ -76,19 +104,36 @@ final class RecoverCommand implements Callable<Integer> {
         }
     }
 
-    /** Polls until the catalog serves, isFinal holds, or timeout has passed, and returns the last answer. */
+    /** Polls until isFinal holds or timeout has passed, and returns the last answer. */
     private static RecoveryResponse waitForResponse(
-            CatalogRecovery recovery, List<String> names, Duration timeout, Predicate<RecoveryResponse> isFinal)
+            CatalogRecovery recovery, RecoveryRequest request, Duration timeout, Predicate<RecoveryResponse> isFinal)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        RecoveryResponse response = recovery.sendRequest(names);
-        while (!response.getServing()
-                && !isFinal.test(response)
-                && System.nanoTime() - startNanos < timeout.toNanos()) {
+        RecoveryResponse response = recovery.sendRequest(request);
+        while (!isFinal.test(response) && System.nanoTime() - startNanos < timeout.toNanos()) {
             Thread.sleep(POLL_INTERVAL);
-            response = recovery.sendRequest(names);
+            response = recovery.sendRequest(request);
         }
         return response;
+    }
+
+    private boolean waitsOnlyForPoweredOffWitnesses(RecoveryResponse response) {
+        return response.getAwaitedWitnessNamesCount() > 0
+                && poweredOffNames.containsAll(response.getAwaitedWitnessNamesList());
+    }
+
+    private void printWitnessWait(List<String> names) {
+        System.out.println(
+                "The catalog serves, but sync writes wait for the witnesses " + String.join(", ", names) + ".");
+        System.out.println("Start them if you can. Otherwise power them off, and replace them:");
+        System.out.println("  nyala recover --config " + configFile + " --powered-off " + String.join(",", names));
+        System.out.println(describeStaleReadRisk(names));
+    }
+
+    private static String describeStaleReadRisk(List<String> names) {
+        return ("If %s still run behind a partition, or are started behind one, their clients may read stale data. Start them"
+                        + " again only when they can reach the catalog.")
+                .formatted(String.join(", ", names));
     }
 
     private void checkNames(List<String> blockingNames) {

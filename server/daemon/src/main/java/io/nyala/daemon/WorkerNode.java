@@ -23,7 +23,6 @@ import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
 import io.nyala.health.ProcessorMeter;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
@@ -250,7 +249,7 @@ final class WorkerNode implements Node {
 
     private void handleSnapshot(MetadataSnapshot snapshot) {
         metadataAppliedAt = Instant.now();
-        if (snapshot.getWorkerLifecycle(context.transport.getLocalIdentity().name()) == WorkerLifecycle.REMOVED) {
+        if (metadata.isRetired()) {
             context.removal.complete(null);
         }
         if (snapshot.getVersion() > 0) {

@@ -223,7 +223,13 @@ public final class CatalogService implements AutoCloseable {
         if (request.getAbandonedNamesCount() > 0 && leader == null) {
             workers.abandonNodes(Set.copyOf(request.getAbandonedNamesList()));
         }
+        List<String> awaitedWitnessNames = leader == null ? List.of() : leader.listAwaitedWitnesses();
+        if (!awaitedWitnessNames.isEmpty() && request.getPoweredOffNamesList().containsAll(awaitedWitnessNames)) {
+            LOG.warn("An operator states that the witnesses {} are powered off", awaitedWitnessNames);
+            workers.markPoweredOff(awaitedWitnessNames);
+        }
         message.respond(RecoveryResponse.newBuilder()
+                .addAllAwaitedWitnessNames(awaitedWitnessNames)
                 .setStatus(getRecoveryStatus())
                 .setServing(leader != null)
                 .setVersion(workers.getConnectedWorkers()

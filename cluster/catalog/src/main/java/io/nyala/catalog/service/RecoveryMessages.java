@@ -25,6 +25,18 @@ final class RecoveryMessages {
                 .build();
     }
 
+    static String describeBlockedCommit(List<String> witnessNames, List<String> awaitedNames, boolean sync) {
+        return ("the catalog cannot reach a majority of the witnesses %s, and waits for %s; %s. Start them, or power them off"
+                        + " and run \"nyala recover --powered-off %s\"")
+                .formatted(
+                        witnessNames,
+                        String.join(", ", awaitedNames),
+                        sync
+                                ? "sync_mode requires that majority"
+                                : "a durable commit requires that majority, or three catalog replicas",
+                        String.join(",", awaitedNames));
+    }
+
     static RecoveryStatus createCatalogForkStatus(long version) {
         return RecoveryStatus.newBuilder()
                 .setCatalogForked(true)

@@ -2,7 +2,6 @@ package io.nyala.catalog.service;
 
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.WorkerReport;
-import io.nyala.metadata.state.WitnessSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +78,6 @@ final class ReportValidator {
     }
 
     private boolean isWitness(WorkerRegistry.Worker worker) {
-        WitnessSet witnesses = runtime.store().getState().getWitnesses();
-        return witnesses.names().contains(worker.getName())
-                || witnesses.previousNames().contains(worker.getName());
+        return runtime.store().getState().getWitnesses().includesWorker(worker.getName());
     }
 }

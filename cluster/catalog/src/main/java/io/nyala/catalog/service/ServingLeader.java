@@ -119,15 +119,9 @@ final class ServingLeader {
             return CompletableFuture.failedFuture(createStoppedError());
         }
         List<String> blockingNames = findBlockingWitnesses(request);
-        if (!blockingNames.isEmpty() && !changesLifecycles(request)) {
-            return CompletableFuture.completedFuture(
-                    createRefusal("the catalog cannot reach a majority of the witnesses %s, and waits for %s; %s"
-                            .formatted(
-                                    runtime.store().getState().getWitnessNames(),
-                                    String.join(", ", blockingNames),
-                                    request.getSync()
-                                            ? "sync_mode requires that majority"
-                                            : "a durable commit requires that majority, or three catalog replicas")));
+        if (!blockingNames.isEmpty() && !isUnsynchronizedLifecycleChange(request)) {
+            return CompletableFuture.completedFuture(createRefusal(RecoveryMessages.describeBlockedCommit(
+                    runtime.store().getState().getWitnessNames(), blockingNames, request.getSync())));
         }
         int sizeBytes = request.getChanges().size();
         if (sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES && pendingCommitBytes + sizeBytes > MAX_PENDING_COMMIT_BYTES) {
@@ -189,6 +183,11 @@ final class ServingLeader {
         syncTracker.failWaiters(createStoppedError());
     }
 
+    /** Returns the unresponsive witnesses if sync commits are refused because of them, and else an empty list. */
+    List<String> listAwaitedWitnesses() {
+        return syncTracker.findBlockingWitnesses(runtime.store().getState());
+    }
+
     /** Returns the witnesses whose unresponsiveness would block the acknowledgement of request. */
     private List<String> findBlockingWitnesses(CommitRequest request) {
         return !isDurabilityRequired(request)
@@ -211,9 +210,9 @@ final class ServingLeader {
         if (stopped) {
             return CompletableFuture.failedFuture(createStoppedError());
         }
-        // Removals must be able to succeed one after another until they restore a majority.
+        // "nyala node remove" starts the repair of a lost worker's files, so it does not wait for lost witnesses.
         if (!isDurabilityRequired(request)
-                || (!findBlockingWitnesses(request).isEmpty() && changesLifecycles(request))) {
+                || (!findBlockingWitnesses(request).isEmpty() && isUnsynchronizedLifecycleChange(request))) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> acknowledgeable =
@@ -276,7 +275,7 @@ final class ServingLeader {
         }
         List<String> names = WitnessPlanner.chooseWitnesses(state, workers);
         if (!names.equals(witnesses.names())
-                && (syncTracker.findBlockingWitnesses(state).isEmpty()
+                && (syncTracker.canApplyChange(state)
                         || !runtime.rules().contains(FenceRule.OLD_SET_CONFIRMS_CHANGE))) {
             LOG.info("Changing the witnesses from {} to {}", witnesses.names(), names);
             changeWitnesses(new Operation.SetWitnesses(names));
@@ -308,11 +307,17 @@ final class ServingLeader {
                         .anyMatch(Operation.BeginWrite.class::isInstance);
     }
 
-    private static boolean changesLifecycles(CommitRequest request) {
-        return request.getChanges().size() <= Delta.MAX_INLINE_MANIFEST_BYTES
-                && request.getWriteIdsCount() == 0
-                && ChangeReader.decodeChanges(request.getChanges()).stream()
-                        .allMatch(Change.SetWorkerLifecycle.class::isInstance);
+    private static boolean isUnsynchronizedLifecycleChange(CommitRequest request) {
+        if (request.getSync()
+                || request.getChanges().size() > Delta.MAX_INLINE_MANIFEST_BYTES
+                || request.getWriteIdsCount() > 0) {
+            return false;
+        }
+        List<Change> changes = ChangeReader.decodeChanges(request.getChanges());
+        return changes.stream().anyMatch(Change.SetWorkerLifecycle.class::isInstance)
+                && changes.stream()
+                        .allMatch(change ->
+                                change instanceof Change.SetWorkerLifecycle || change instanceof Change.RecordTime);
     }
 
     private static NyalaException createStoppedError() {

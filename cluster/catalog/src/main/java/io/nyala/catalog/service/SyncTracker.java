@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * The catalog's half of the visibility fence: decides when enough witnesses have a commit. That is a majority of the
- * set, or all that remain if an operator has removed more. A removed witness may be only frozen, and then still answers
- * polls, so it never counts in place of a remaining one. Confined to the control loop.
+ * set, and of the previous set for a change of the set. A removed witness counts like any other, because it may run
+ * behind a partition and answer polls. Confined to the control loop.
  */
 final class SyncTracker {
     private final CatalogStore store;
@@ -46,11 +46,10 @@ final class SyncTracker {
         WitnessSet witnesses = state.getWitnesses();
         return Stream.of(witnesses.names(), witnesses.previousNames())
                 .flatMap(names -> {
-                    List<String> voters = listVoters(state, names);
-                    List<String> silentNames = voters.stream()
+                    List<String> silentNames = names.stream()
                             .filter(name -> !workers.isResponsive(name) && !isAssumedToApply(state, name))
                             .toList();
-                    return voters.size() - silentNames.size() < getRequiredCount(names, voters)
+                    return names.size() - silentNames.size() < WitnessSet.getMajority(names)
                             ? silentNames.stream()
                             : Stream.empty();
                 })
@@ -58,10 +57,17 @@ final class SyncTracker {
                 .toList();
     }
 
-    /** Whether enough of the previous witnesses, if any remain, have applied the change of the set. */
+    /** Whether the responsive witnesses suffice for {@link #isChangeApplied}. */
+    boolean canApplyChange(MetadataState state) {
+        return findBlockingWitnesses(state).stream().allMatch(name -> isPoweredOff(state, name));
+    }
+
+    /** Whether a majority of the previous witnesses, or all that are not powered off, have applied the change of the set. */
     boolean isChangeApplied(MetadataState state) {
         WitnessSet witnesses = state.getWitnesses();
-        return listVoters(state, witnesses.previousNames()).isEmpty()
+        return witnesses.previousNames().stream()
+                        .allMatch(name ->
+                                isPoweredOff(state, name) || getDurableVersion(state, name) >= witnesses.sinceVersion())
                 || getQuorumVersion(state, witnesses.previousNames()) >= witnesses.sinceVersion()
                 || !rules.contains(FenceRule.OLD_SET_CONFIRMS_CHANGE);
     }
@@ -95,24 +101,19 @@ final class SyncTracker {
         waitersByVersion.clear();
     }
 
-    /** A removed witness is left out once it is lost. If it was paused that long, it knows that it was. */
-    private List<String> listVoters(MetadataState state, List<String> names) {
-        return names.stream()
-                .filter(name -> !isRemoved(state, name) || !workers.isLost(name) || isAssumedToApply(state, name))
-                .toList();
-    }
-
-    private static int getRequiredCount(List<String> names, List<String> voters) {
-        return Math.min(WitnessSet.getMajority(names), voters.size());
+    private boolean isPoweredOff(MetadataState state, String name) {
+        return workers.isPoweredOff(name)
+                || (!rules.contains(FenceRule.REMOVED_WITNESS_MAY_RUN)
+                        && isRemoved(state, name)
+                        && workers.isLost(name));
     }
 
     private long getQuorumVersion(MetadataState state, List<String> names) {
-        List<String> voters = listVoters(state, names);
-        long[] versions = voters.stream()
+        long[] versions = names.stream()
                 .mapToLong(name -> getDurableVersion(state, name))
                 .sorted()
                 .toArray();
-        return voters.isEmpty() ? 0 : versions[voters.size() - getRequiredCount(names, voters)];
+        return names.isEmpty() ? 0 : versions[names.size() - WitnessSet.getMajority(names)];
     }
 
     private long getDurableVersion(MetadataState state, String name) {

@@ -20,7 +20,10 @@ import java.util.TreeSet;
  */
 final class WitnessPlanner {
     private static final int TARGET_COUNT = 5;
-    /** Lost witnesses without a replacement stay up to this size, since a set of two survives no failure at all. */
+    /**
+     * A lost witness without a replacement stays to complete this size, since a set of two survives no failure. It does
+     * not stay beside a single responsive witness, which would be no majority.
+     */
     private static final int MIN_COUNT = 3;
 
     private final Map<String, Candidate> candidates = new HashMap<>();
@@ -33,7 +36,7 @@ final class WitnessPlanner {
     static List<String> chooseWitnesses(MetadataState state, WorkerRegistry workers) {
         List<String> current = state.getWitnessNames();
         List<String> active = current.stream()
-                .filter(name -> state.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
+                .filter(name -> state.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE && !workers.isPoweredOff(name))
                 .toList();
         if (active.stream().anyMatch(name -> workers.findWorker(name) == null && !workers.isLost(name))) {
             return current;
@@ -48,7 +51,7 @@ final class WitnessPlanner {
         Set<String> names = new TreeSet<>(chosen);
         active.stream()
                 .filter(name -> !chosen.contains(name))
-                .limit(Math.max(0, MIN_COUNT - chosen.size()))
+                .limit(chosen.size() == MIN_COUNT - 1 ? 1 : 0)
                 .forEach(names::add);
         return chosen.isEmpty() ? current : List.copyOf(names);
     }

@@ -6,6 +6,7 @@ import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class WorkerRegistry {
 
     private final Map<String, Worker> workers =
             new TreeMap<>(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+    private final Map<String, Long> powerOffTicksByName = new HashMap<>();
     private long tickCount;
     private long resetTick;
     private Set<String> abandonedNames = Set.of();
@@ -58,6 +60,7 @@ final class WorkerRegistry {
     Worker recordReport(Connection connection, WorkerReport report) {
         Worker worker = new Worker(connection.getPeer(), connection, report, tickCount);
         workers.put(worker.getName(), worker);
+        powerOffTicksByName.remove(worker.getName());
         return worker;
     }
 
@@ -96,6 +99,16 @@ final class WorkerRegistry {
         return tickCount - abandonTick < ABANDON_TICK_COUNT ? abandonedNames : Set.of();
     }
 
+    /** Records an operator's statement that the workers are powered off. It expires, and a worker's report revokes it. */
+    void markPoweredOff(List<String> names) {
+        names.forEach(name -> powerOffTicksByName.put(name, tickCount));
+    }
+
+    boolean isPoweredOff(String name) {
+        Long statementTick = powerOffTicksByName.get(name);
+        return statementTick != null && tickCount - statementTick < ABANDON_TICK_COUNT && isSilent(name);
+    }
+
     boolean isResponsive(String name) {
         Worker worker = workers.get(name);
         return worker != null
@@ -107,7 +120,11 @@ final class WorkerRegistry {
     /** Whether the worker has been silent for longer than a restart takes, or cannot write its disk. */
     boolean isLost(String name) {
         Worker worker = workers.get(name);
-        return (worker != null && worker.report().getStorageFailed())
-                || tickCount - Math.max(resetTick, worker == null ? 0 : worker.reportTick()) >= LOST_TICK_COUNT;
+        return (worker != null && worker.report().getStorageFailed()) || isSilent(name);
+    }
+
+    private boolean isSilent(String name) {
+        Worker worker = workers.get(name);
+        return tickCount - Math.max(resetTick, worker == null ? 0 : worker.reportTick()) >= LOST_TICK_COUNT;
     }
 }

@@ -140,7 +140,8 @@ final class FenceRound {
         }
         List<String> awaitedNames =
                 RecoveryRule.findAwaitedNodes(environment.getReplicaStates(), witnesses, witnessStates);
-        // Witnesses that were all paused may all have been removed meanwhile, and then hold no later commit.
+        // Witnesses that were all paused may have been replaced as powered off meanwhile, and then hold no later
+        // commit.
         boolean allWerePaused = witnesses.names().stream()
                 .allMatch(name -> silentNames.contains(name)
                         || replies.getOrDefault(name, WitnessReply.getDefaultInstance())

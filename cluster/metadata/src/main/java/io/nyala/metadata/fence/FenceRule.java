@@ -33,6 +33,8 @@ public enum FenceRule {
     WRITE_ID_WAITS_FOR_DURABLE_EPOCH,
     /** A removed witness is not counted as having applied a commit. */
     REMOVED_WITNESS_APPLIES_NOTHING,
+    /** Removing a silent witness does not lower the number of witnesses that must apply a change of the set. */
+    REMOVED_WITNESS_MAY_RUN,
     /** A leader discards the reports that precede a witness's restart, or its answer to a recovering node. */
     RECOVERY_INVALIDATES_REPORTS;
 

@@ -11,6 +11,11 @@ import java.util.List;
 public record WitnessSet(List<String> names, long sinceVersion, List<String> previousNames) {
     public static final WitnessSet NONE = new WitnessSet(List.of(), 0, List.of());
 
+    /** Whether commits may still wait for the worker, as a member of this set or of the previous one. */
+    public boolean includesWorker(String workerName) {
+        return names.contains(workerName) || previousNames.contains(workerName);
+    }
+
     public static int getMajority(List<String> witnessNames) {
         return witnessNames.size() / 2 + 1;
     }

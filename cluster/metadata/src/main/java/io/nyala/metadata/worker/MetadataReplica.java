@@ -13,7 +13,6 @@ import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.SkippedDeletions;
-import io.nyala.metadata.state.WitnessSet;
 import io.nyala.metadata.store.ReplicaStorage;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.RpcTransport;
@@ -132,9 +131,7 @@ final class MetadataReplica implements TopicSource {
         for (ByteString delta : deltas) {
             versions.add(MetadataEditor.applyDelta(newState, delta, externalBlobs));
             newState = versions.getLast().state();
-            WitnessSet witnesses = newState.getWitnesses();
-            isWitness |= witnesses.names().contains(workerName)
-                    || witnesses.previousNames().contains(workerName);
+            isWitness |= newState.getWitnesses().includesWorker(workerName);
         }
         versions.forEach(this::appendToRecentLog);
         publishState(newState);

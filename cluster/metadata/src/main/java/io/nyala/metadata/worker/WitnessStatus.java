@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 
 /** What this worker's position proves to others. Confined to the control loop, except for markCaughtUp and isCaughtUp. */
 final class WitnessStatus {
-    /** Below the silence after which the catalog stops waiting for a removed witness, even with one late tick. */
+    /** Below the silence after which the catalog accepts that a witness is powered off, even with one late tick. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final MetadataReplica replica;

@@ -12,6 +12,7 @@ import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.VisibilityFence;
 import io.nyala.metadata.file.FileDeletion;
@@ -231,6 +232,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     public void abortWrite(long writeId) {
         abortedWriteIds.add(writeId);
         transport.getControlLoop().execute(this::sendAborts);
+    }
+
+    /** Whether this worker has been removed and has handed over its witness role, so that it may exit. */
+    public boolean isRetired() {
+        MetadataState state = getSnapshot();
+        String name = transport.getLocalIdentity().name();
+        return state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED
+                && !state.getWitnesses().includesWorker(name);
     }
 
     public boolean isCatalogReachable() {

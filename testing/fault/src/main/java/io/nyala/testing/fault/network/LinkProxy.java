@@ -27,7 +27,8 @@ public final class LinkProxy implements AutoCloseable {
 
     private static final int BUFFER_BYTES = 64 << 10;
     /** The initiator's handshake message has its name in field 3, after a length byte and before field 4. */
-    private static final Pattern INITIATOR_NAME = Pattern.compile("(?s)\\x1a.(worker-\\d+|catalog-\\d+|health)");
+    private static final Pattern INITIATOR_NAME =
+            Pattern.compile("(?s)\\x1a.(worker-\\d+|catalog-\\d+|health|recover)");
 
     /** One direction between two nodes, whichever of them opened the connection. */
     public record Link(String sender, String receiver) {}

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.Futures;
-import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
-import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.proto.RecoveryRequest;
 import io.nyala.testing.simulation.MembershipCluster;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -67,7 +65,7 @@ class FenceSimulationTest {
     }
 
     @Test
-    void removalOfLostWitnessesRestoresSyncWrites() {
+    void declaringLostWitnessesPoweredOffRestoresSyncWrites() {
         MetadataCluster cluster = new MetadataCluster(1, 8, FenceRule.ALL);
         FenceWorkload workload = new FenceWorkload(cluster);
         List<String> lostNames =
@@ -86,16 +84,9 @@ class FenceSimulationTest {
         assertThatThrownBy(() -> Futures.awaitResult(refused)).hasMessageContaining("majority of the witnesses");
         assertThat(unsynchronized).isCompleted();
 
-        for (String name : lostNames) {
-            CompletableFuture<CommitResult> removal = cluster.getService(runningName)
-                    .submitCommit(
-                            List.of(new Change.SetWorkerLifecycle(name, WorkerLifecycle.REMOVED)),
-                            List.of(),
-                            true,
-                            MetadataService.TIMEOUT);
-            cluster.simulator.runFor(Duration.ofSeconds(1));
-            assertThat(removal).isCompleted();
-        }
+        cluster.sendRecoveryRequest(
+                RecoveryRequest.newBuilder().addAllPoweredOffNames(lostNames).build());
+        cluster.simulator.runFor(Duration.ofSeconds(1));
         CompletableFuture<CommitResult> accepted = workload.startWrite(runningName, true);
         cluster.simulator.runFor(Duration.ofSeconds(1));
 

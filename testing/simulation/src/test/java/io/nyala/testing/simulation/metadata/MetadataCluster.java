@@ -2,10 +2,15 @@ package io.nyala.testing.simulation.metadata;
 
 import io.nyala.health.FailureDetectorConfig;
 import io.nyala.health.MembershipClient;
+import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.proto.RecoveryRequest;
+import io.nyala.metadata.proto.RecoveryResponse;
+import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.worker.ReplicaRuntime;
 import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.rpc.Lane;
 import io.nyala.testing.simulation.MembershipCluster;
 import io.nyala.testing.simulation.SimulatedNetwork;
 import io.nyala.testing.simulation.SimulatedTransport;
@@ -103,5 +108,12 @@ final class MetadataCluster {
                                                     .size()
                                             == services.size());
         });
+    }
+
+    /** Sends the request of nyala recover to every replica. */
+    void sendRecoveryRequest(RecoveryRequest request) {
+        SimulatedTransport operator = network.startProcess("operator");
+        catalog.addresses.forEach(address -> operator.getConnection(address, Lane.CONTROL)
+                .request(MetadataMessages.RECOVER, request, RecoveryResponse.parser(), MetadataService.TIMEOUT));
     }
 }

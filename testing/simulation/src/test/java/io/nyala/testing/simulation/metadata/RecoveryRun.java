@@ -6,12 +6,9 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryRequest;
-import io.nyala.metadata.proto.RecoveryResponse;
-import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.ReplicaStorage.Marker;
 import io.nyala.metadata.worker.WorkerMetadataService;
-import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
 import io.nyala.testing.simulation.SimulatedTransport;
 import io.nyala.testing.simulation.Simulator;
@@ -230,11 +227,15 @@ final class RecoveryRun implements AutoCloseable {
     /** Sends the request of nyala recover --without to every replica. */
     void abandonNodes(Collection<String> names) {
         recordStep("abandon", names);
-        SimulatedTransport operator = cluster.network.startProcess("operator");
-        RecoveryRequest request =
-                RecoveryRequest.newBuilder().addAllAbandonedNames(names).build();
-        cluster.catalog.addresses.forEach(address -> operator.getConnection(address, Lane.CONTROL)
-                .request(MetadataMessages.RECOVER, request, RecoveryResponse.parser(), MetadataService.TIMEOUT));
+        cluster.sendRecoveryRequest(
+                RecoveryRequest.newBuilder().addAllAbandonedNames(names).build());
+    }
+
+    /** Sends the request of nyala recover --powered-off to every replica. */
+    void declarePoweredOff(Collection<String> names) {
+        recordStep("declare powered off", names);
+        cluster.sendRecoveryRequest(
+                RecoveryRequest.newBuilder().addAllPoweredOffNames(names).build());
     }
 
     List<String> listRunningWorkers() {

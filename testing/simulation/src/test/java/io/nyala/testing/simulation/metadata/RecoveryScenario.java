@@ -27,9 +27,13 @@ enum RecoveryScenario {
     ROLLING_RESTART_WITHOUT_CATALOG(3, 3, RecoveryScenario::restartWitnessesInTurn),
     FOREIGN_WORKER(3, 3, run -> startForeignWorker(run, Disk.FOREIGN)),
     FOREIGN_WORKER_WITHOUT_ID(1, 3, run -> startForeignWorker(run, Disk.FOREIGN_WITHOUT_ID)),
-    ONE_OF_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> removeFrozenWitnesses(run, 1)),
-    ALL_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> removeFrozenWitnesses(run, 3)),
+    ONE_OF_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> RemovalSchedules.removeFrozenWitnesses(run, 1)),
+    ALL_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> RemovalSchedules.removeFrozenWitnesses(run, 3)),
     ISOLATED_WITNESS_REMOVED(3, 5, RecoveryScenario::removeIsolatedWitness),
+    ISOLATED_READ_QUORUM_REMOVED(
+            3, 5, run -> RemovalSchedules.removeIsolatedWitnesses(run, 3, RemovalSchedules.Order.SEQUENTIAL)),
+    POWERED_OFF_WITNESSES_START_BEHIND_A_PARTITION(3, 5, RemovalSchedules::restartPoweredOffWitnesses),
+    RUNNING_WITNESS_REMOVED_BESIDE_A_DEAD_ONE(3, 3, RemovalSchedules::removeRunningAndDeadWitness),
     COMMIT_WITHOUT_SYNC_OR_WITNESSES(3, 3, RecoveryScenario::commitWithoutWitnesses),
     WITNESS_REVERTS_AFTER_ITS_REPORT(3, 3, RecoveryScenario::revertAfterReport),
     UNACKNOWLEDGED_COMPACTION_IS_LOST(1, 5, RecoveryScenario::loseCompaction),
@@ -129,21 +133,6 @@ enum RecoveryScenario {
         run.runClients(RECOVERY_TIME);
         assertThat(run.cluster.getService("worker-2").getHaltReason()).isCompleted();
         assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
-    }
-
-    /** The catalog's connections to the frozen workers stay open. They wake up when all others are frozen. */
-    private static void removeFrozenWitnesses(RecoveryRun run, int removedCount) {
-        List<String> frozenNames = List.of("worker-2", "worker-3", "worker-4");
-        run.pauseNodes(frozenNames);
-        run.isolateNodes(frozenNames);
-        frozenNames.stream()
-                .limit(removedCount)
-                .forEach(name -> assertThat(run.waitFor(run.removeWorker(name, "worker-0")))
-                        .isTrue());
-        boolean isAcknowledged = run.waitFor(run.workload.startAppend("worker-0", true));
-        run.resumeNodes(frozenNames);
-        run.runClients(RECOVERY_TIME);
-        assertThat(isAcknowledged).isEqualTo(removedCount == frozenNames.size());
     }
 
     private static void removeIsolatedWitness(RecoveryRun run) {

@@ -39,6 +39,21 @@ class RecoverySimulationTest {
     }
 
     @Test
+    void noRemovalOfIsolatedWitnessesAllowsAStaleRead() {
+        RemovalSchedules.Order[] orders = RemovalSchedules.Order.values();
+        checkSchedules(SCHEDULE_COUNT, index -> {
+            int workerCount = 2 + index % 7;
+            int removedCount = 1 + index / (7 * orders.length) % Math.min(5, workerCount - 1);
+            try (RecoveryRun run =
+                    new RecoveryRun(FIRST_SEED + index, index % 3 == 0 ? 1 : 3, workerCount, FenceRule.ALL)) {
+                return run.checkSchedule(
+                        _ -> RemovalSchedules.removeIsolatedWitnesses(run, removedCount, orders[index % orders.length]),
+                        false);
+            }
+        });
+    }
+
+    @Test
     void seededFaultsLoseNothing() {
         checkSchedules(SCHEDULE_COUNT, index -> runSeededSchedule(FIRST_SEED + index, FenceRule.ALL));
     }
@@ -64,6 +79,7 @@ class RecoverySimulationTest {
         "WORKER_KEEPS_FORKED_HISTORY, OPERATOR_ABANDONS_INTACT_MACHINE, discarded its own",
         "LEADER_KEEPS_FORKED_HISTORY, FOREIGN_WORKER_WITHOUT_ID, cluster",
         "REMOVED_WITNESS_APPLIES_NOTHING, ISOLATED_WITNESS_REMOVED, without the acknowledged",
+        "REMOVED_WITNESS_MAY_RUN, ISOLATED_READ_QUORUM_REMOVED, without the acknowledged",
         "RECOVERY_INVALIDATES_REPORTS, WITNESS_REVERTS_AFTER_ITS_REPORT, without the acknowledged",
         "PURGE_WAITS_FOR_WITNESSES, UNACKNOWLEDGED_COMPACTION_IS_LOST, deleted the file",
         "DELETION_WAITS_FOR_DURABLE_ABORT, ABORT_IS_LOST_BEFORE_THE_COMMIT, deleted the file",
