@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.common.PortReservation;
-import io.nyala.health.MembershipService;
-import io.nyala.health.MembershipView;
+import io.nyala.health.FixedMembership;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.state.WitnessSet;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.rpc.NodeAddress;
-import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
@@ -19,15 +17,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /** Catalog replicas and workers' metadata services in one JVM, with real sockets and disks. */
 final class TestCluster implements AutoCloseable {
@@ -144,7 +139,7 @@ final class TestCluster implements AutoCloseable {
                 WorkerMetadataService.start(
                         new MetadataConfig(getWorkerDirectory(index), catalogAddresses),
                         transport,
-                        new FixedMembership(info, members.values())));
+                        new FixedMembership(members, info.name())));
         return workers.get(index);
     }
 
@@ -182,29 +177,5 @@ final class TestCluster implements AutoCloseable {
 
     private NodeAddress getAddress(String name) {
         return addresses.computeIfAbsent(name, _ -> new NodeAddress("127.0.0.1", nextPort.getAndIncrement()));
-    }
-
-    private record FixedMembership(WorkerInfo localWorker, Collection<WorkerInfo> members)
-            implements MembershipService {
-        @Override
-        public MembershipView getView() {
-            return new MembershipView(members);
-        }
-
-        @Override
-        public WorkerInfo getLocalWorker() {
-            return localWorker;
-        }
-
-        @Override
-        public Registration addListener(Consumer<MembershipView> listener) {
-            return () -> {};
-        }
-
-        @Override
-        public void setLoadSupplier(IntSupplier loadSupplier) {}
-
-        @Override
-        public void reportSlowNode(String workerName) {}
     }
 }

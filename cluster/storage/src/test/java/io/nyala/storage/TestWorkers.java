@@ -2,8 +2,7 @@ package io.nyala.storage;
 
 import io.nyala.common.FileTrees;
 import io.nyala.common.MonotonicClock;
-import io.nyala.health.MembershipService;
-import io.nyala.health.MembershipView;
+import io.nyala.health.FixedMembership;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
@@ -22,7 +21,6 @@ import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeIdentity;
-import io.nyala.rpc.Registration;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.config.StorageConfig;
@@ -52,7 +50,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -114,7 +111,8 @@ public final class TestWorkers implements AutoCloseable {
         NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback(name));
         transport.setIncarnation(++lastIncarnation);
         infosByName.put(name, WorkerInfo.createAlive(name, lastIncarnation, transport.getLocalAddress(), name));
-        ClusterServices services = new ClusterServices(transport, new SharedMembership(name), new SharedMetadata());
+        ClusterServices services =
+                new ClusterServices(transport, new FixedMembership(infosByName, name), new SharedMetadata());
         ReplicaDirectory directory = callUnchecked(() -> new ReplicaDirectory(root.resolve(name)));
         SuspectReplicas suspects = new SuspectReplicas();
         ReplicaPins pins = new ReplicaPins(getClock());
@@ -243,35 +241,6 @@ public final class TestWorkers implements AutoCloseable {
         } catch (Exception e) {
             throw new IllegalStateException(e);
         }
-    }
-
-    private final class SharedMembership implements MembershipService {
-        private final String localName;
-
-        SharedMembership(String localName) {
-            this.localName = localName;
-        }
-
-        @Override
-        public MembershipView getView() {
-            return new MembershipView(List.copyOf(infosByName.values()));
-        }
-
-        @Override
-        public WorkerInfo getLocalWorker() {
-            return getInfo(localName);
-        }
-
-        @Override
-        public Registration addListener(Consumer<MembershipView> listener) {
-            return () -> {};
-        }
-
-        @Override
-        public void setLoadSupplier(IntSupplier loadSupplier) {}
-
-        @Override
-        public void reportSlowNode(String workerName) {}
     }
 
     private final class SharedMetadata implements MetadataService {

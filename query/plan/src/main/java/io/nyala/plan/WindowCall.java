@@ -24,14 +24,15 @@ public record WindowCall(
             Exclusion exclusion,
             @Nullable Column rangeKey) {}
 
+    public static final Frame DEFAULT_FRAME = new Frame(
+            FrameUnit.RANGE,
+            new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+            new Bound(BoundKind.CURRENT_ROW, null),
+            Exclusion.NO_OTHERS,
+            null);
+
     /** Returns a call of a function without arguments that ignores the frame, such as row_number or rank. */
     public static WindowCall createRanking(String name, Column output) {
-        Frame frame = new Frame(
-                FrameUnit.RANGE,
-                new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
-                new Bound(BoundKind.CURRENT_ROW, null),
-                Exclusion.NO_OTHERS,
-                null);
-        return new WindowCall(name, List.of(), null, frame, output);
+        return new WindowCall(name, List.of(), null, DEFAULT_FRAME, output);
     }
 }

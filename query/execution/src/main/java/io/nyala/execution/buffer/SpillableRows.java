@@ -1,5 +1,6 @@
 package io.nyala.execution.buffer;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.Pipeline;
@@ -50,16 +51,22 @@ public final class SpillableRows implements AutoCloseable {
     /** Never changed under this object's monitor, because a change can call startSpilling of any instance. */
     private final MemoryReservation reservation;
 
+    @GuardedBy("this")
     private List<Chunk> chunks = new ArrayList<>(0);
 
     /** The chunks before this index are on disk, being written, or released. */
+    @GuardedBy("this")
     private int writtenChunkCount;
 
+    @GuardedBy("this")
     private final List<CompletableFuture<Void>> pendingWrites = new ArrayList<>(0);
+
     private volatile boolean isSpilled;
     private volatile long rowCount;
     private volatile long flatBytes;
     private volatile long maxBatchBytes;
+
+    @GuardedBy("this")
     private int batchCount;
 
     /** The unit of writes. The monitor of its SpillableRows guards the fields. */
@@ -273,6 +280,7 @@ public final class SpillableRows implements AutoCloseable {
         return removedChunks;
     }
 
+    @GuardedBy("this")
     private void writeSealedChunks() {
         pendingWrites.removeIf(write -> write.state() == Future.State.SUCCESS);
         while (writtenChunkCount < chunks.size() && chunks.get(writtenChunkCount).isSealed) {

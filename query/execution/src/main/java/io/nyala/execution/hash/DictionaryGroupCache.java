@@ -9,7 +9,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Wraps the table of one key, so that only the first row with each id of the current dictionary reaches it. */
-final class DictionaryGroupCache implements GroupTable {
+final class DictionaryGroupCache extends ForwardingGroupTable {
     static final int MAX_ENTRY_COUNT = 256 * 1024;
 
     /** Bounds the cost of clearing the entries, relative to the rows seen. */
@@ -17,7 +17,6 @@ final class DictionaryGroupCache implements GroupTable {
 
     private static final int PENDING_ENTRY = -1;
 
-    private final GroupTable table;
     private @Nullable FlatVector dictionary;
 
     /** The group id plus one of each dictionary id, or 0 if it is unknown. */
@@ -26,7 +25,7 @@ final class DictionaryGroupCache implements GroupTable {
     private long clearingBudget;
 
     DictionaryGroupCache(GroupTable table) {
-        this.table = table;
+        super(table);
     }
 
     @Override
@@ -43,26 +42,6 @@ final class DictionaryGroupCache implements GroupTable {
         } else {
             table.assignGroups(keys, rowCount, groupIds);
         }
-    }
-
-    @Override
-    public void expectGroups(int groupCount) {
-        table.expectGroups(groupCount);
-    }
-
-    @Override
-    public boolean hasDenseKeys() {
-        return table.hasDenseKeys();
-    }
-
-    @Override
-    public int getGroupCount() {
-        return table.getGroupCount();
-    }
-
-    @Override
-    public Vector[] getKeys(int firstGroup, int groupCount) {
-        return table.getKeys(firstGroup, groupCount);
     }
 
     private boolean trySelectDictionary(FlatVector values, int rowCount) {

@@ -8,13 +8,12 @@ import io.nyala.vector.Vector;
 import java.util.Arrays;
 
 /** Wraps a table, so that only the first of adjacent rows with equal integers and dictionary ids reaches it. */
-final class RunGroupCache implements GroupTable {
+final class RunGroupCache extends ForwardingGroupTable {
     /** A batch is searched for runs if those among this many of its first rows are long enough. */
     private static final int SAMPLE_ROW_COUNT = 128;
 
     private static final int MAX_SAMPLE_RUN_COUNT = 80;
 
-    private final GroupTable table;
     /** For each row, a number that is zero only if the row repeats the keys of the previous one. */
     private long[] differences = new long[0];
 
@@ -22,7 +21,7 @@ final class RunGroupCache implements GroupTable {
     private int[] runGroups = new int[0];
 
     RunGroupCache(GroupTable table) {
-        this.table = table;
+        super(table);
     }
 
     @Override
@@ -39,26 +38,6 @@ final class RunGroupCache implements GroupTable {
         for (int row = 0; row < rowCount; row++) {
             groupIds[row] = groups[groupIds[row]];
         }
-    }
-
-    @Override
-    public void expectGroups(int groupCount) {
-        table.expectGroups(groupCount);
-    }
-
-    @Override
-    public boolean hasDenseKeys() {
-        return table.hasDenseKeys();
-    }
-
-    @Override
-    public int getGroupCount() {
-        return table.getGroupCount();
-    }
-
-    @Override
-    public Vector[] getKeys(int firstGroup, int groupCount) {
-        return table.getKeys(firstGroup, groupCount);
     }
 
     /** Fills firstRows and each row's entry of runIndexes, and returns the run count; or just rowCount for other vectors. */

@@ -1,9 +1,11 @@
 package io.nyala.execution.scan;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.plan.ScanCost;
 import io.nyala.plan.SystemColumns;
 import io.nyala.storage.FileStore;
 import java.util.List;
@@ -14,8 +16,8 @@ final class ScanQueue implements SourceFactory {
     private static final long PIECE_ROW_COUNT = BatchFileWriter.ROW_GROUP_ROW_COUNT;
     private static final long ROWS_PER_INSTANCE = 50_000;
 
-    /** Opening a file takes as long as reading this many rows. */
-    private static final long FILE_COST_ROWS = 4_000;
+    /** Opening a file takes as long as reading this many rows of four columns. */
+    private static final long FILE_COST_ROWS = Math.round(ScanCost.FILE_NANOS / ScanCost.estimateNanos(0, 1, 4));
 
     private static final int PREFETCH_FILE_COUNT = 8;
 
@@ -27,9 +29,17 @@ final class ScanQueue implements SourceFactory {
     private final List<ScanSplit> splits;
     private final OperatorContext context;
     private final boolean readsFiles;
+
+    @GuardedBy("this")
     private int readerCount;
+
+    @GuardedBy("this")
     private int splitIndex;
+
+    @GuardedBy("this")
     private long nextRow;
+
+    @GuardedBy("this")
     private int prefetchIndex = 1;
 
     ScanQueue(FileStore store, ScanProgram program, List<ScanSplit> allSplits, OperatorContext context) {
@@ -91,6 +101,7 @@ final class ScanQueue implements SourceFactory {
         return new Piece(split, firstRow, nextRow);
     }
 
+    @GuardedBy("this")
     private void prefetchFiles() {
         for (;
                 readsFiles && prefetchIndex < Math.min(splits.size(), splitIndex + PREFETCH_FILE_COUNT);

@@ -1,5 +1,6 @@
 package io.nyala.execution.window;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.SpillableRows;
@@ -37,8 +38,10 @@ public final class WindowExecution implements SinkFactory {
     /** Fills firstRows if the input is a merge, so that rows beyond the memory are written only once. */
     private final @Nullable PagedWindow mergedWindow;
 
+    @GuardedBy("this")
     private @Nullable PartitionedRows hashBuckets;
-    private @Nullable SourceFactory singleBucketOutput;
+
+    private volatile @Nullable SourceFactory singleBucketOutput;
 
     /** @param estimatedInputBytes an upper estimate of the input, or 0 if there is none */
     public WindowExecution(WindowLayout layout, long estimatedInputBytes, PlanNodeContext context) {

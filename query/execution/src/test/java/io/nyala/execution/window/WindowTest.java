@@ -110,12 +110,7 @@ class WindowTest {
                 .toList();
         PlanNode table = engine.createTable(List.of(DataType.INTEGER, DataType.INTEGER), rows);
         List<Column> columns = table.getOutputColumns();
-        Frame frame = new Frame(
-                FrameUnit.RANGE,
-                new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
-                new Bound(BoundKind.CURRENT_ROW, null),
-                Exclusion.NO_OTHERS,
-                null);
+        Frame frame = WindowCall.DEFAULT_FRAME;
         PlanNode window = new PlanNode.Window(
                 table,
                 columns.subList(0, 1),

@@ -1,5 +1,6 @@
 package io.nyala.runtime.admission;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
@@ -29,7 +30,11 @@ public final class LoadMeter {
     private final int processorCount;
     private final LongAdder demandNanos = new LongAdder();
     private final LongAdder longQueryDemandNanos = new LongAdder();
+
+    @GuardedBy("this")
     private long lastReadNanos;
+
+    @GuardedBy("this")
     private double load;
 
     public LoadMeter(MonotonicClock clock, int processorCount) {

@@ -1,5 +1,6 @@
 package io.nyala.runtime.admission;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.ArrayList;
@@ -45,12 +46,19 @@ final class PermitQueue {
     /** What a query holds besides its state: pre-aggregation tables, exchange buffers and batches in flight. */
     private final long bufferBytes;
 
+    @GuardedBy("this")
     private final Map<Long, Permit> permitsById = new HashMap<>();
     /** In arrival order. */
+    @GuardedBy("this")
     private final Set<Permit> waiters = new LinkedHashSet<>();
 
+    @GuardedBy("this")
     private final Map<Integer, Integer> countsByRoleId = new HashMap<>();
+
+    @GuardedBy("this")
     private final Map<Share, Integer> countsByShare = new HashMap<>();
+
+    @GuardedBy("this")
     private long grantedBytes;
 
     PermitQueue(long capacityBytes, int threadCount) {
@@ -69,7 +77,10 @@ final class PermitQueue {
         List<Permit> granted = new ArrayList<>();
         Permit permit;
         synchronized (this) {
-            permit = permitsById.computeIfAbsent(resources.getPermitId(), _ -> enqueuePermit(resources, stateBytes));
+            permit = permitsById.get(resources.getPermitId());
+            if (permit == null) {
+                permit = enqueuePermit(resources, stateBytes);
+            }
             permit.holderCount++;
             if (isForced && waiters.contains(permit)) {
                 grantPermit(permit, granted);
@@ -100,20 +111,25 @@ final class PermitQueue {
         return permitsById.size() - waiters.size();
     }
 
+    @GuardedBy("this")
     private Permit enqueuePermit(ResourceRequest resources, long stateBytes) {
         long byteCount = resources.getAdmission() == Admission.EXCLUSIVE
                 ? capacityBytes
                 : bufferBytes + Math.min(stateBytes, capacityBytes / MAX_PERMIT_DIVISOR - bufferBytes);
         Permit permit = new Permit(new Share(resources.getRoleId(), resources.getSizeClass()), byteCount);
+        permitsById.put(resources.getPermitId(), permit);
         waiters.add(permit);
         return permit;
     }
 
     /** No waiter overtakes the one that is next, so small permits cannot starve a large one of the same share. */
+    @GuardedBy("this")
     private void grantWaiters(List<Permit> granted) {
+        Map<Integer, Integer> roleCounts = countsByRoleId;
+        Map<Share, Integer> shareCounts = countsByShare;
         Comparator<Permit> order = Comparator.<Permit>comparingInt(
-                        permit -> countsByRoleId.getOrDefault(permit.share.roleId(), 0))
-                .thenComparingInt(permit -> countsByShare.getOrDefault(permit.share, 0));
+                        permit -> roleCounts.getOrDefault(permit.share.roleId(), 0))
+                .thenComparingInt(permit -> shareCounts.getOrDefault(permit.share, 0));
         while (!waiters.isEmpty()) {
             Permit next = Collections.min(waiters, order);
             long limitBytes = countsByShare.containsKey(next.share)
@@ -126,12 +142,14 @@ final class PermitQueue {
         }
     }
 
+    @GuardedBy("this")
     private void grantPermit(Permit permit, List<Permit> granted) {
         waiters.remove(permit);
         countPermit(permit, 1);
         granted.add(permit);
     }
 
+    @GuardedBy("this")
     private void countPermit(Permit permit, int delta) {
         grantedBytes += delta * permit.byteCount;
         BinaryOperator<Integer> addOrRemove = (left, right) -> left + right == 0 ? null : left + right;

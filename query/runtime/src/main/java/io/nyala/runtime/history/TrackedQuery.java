@@ -1,5 +1,6 @@
 package io.nyala.runtime.history;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.plan.DistributedPlan;
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** One statement's row of system.queries, and its cancellation signal. Thread-safe. */
 public final class TrackedQuery {
     private final QueryHistory history;
+
+    @GuardedBy("this")
     private final QueryInfo.Builder info;
+
     private final String queryId;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<NyalaException> cancellationFuture = new CompletableFuture<>();

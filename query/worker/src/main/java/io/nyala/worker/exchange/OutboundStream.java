@@ -14,6 +14,7 @@ abstract sealed class OutboundStream implements Inbox.Sender permits BackupStrea
     /** Completes when the receiver has the last batch or needs no more. */
     final CompletableFuture<Void> doneFuture = new CompletableFuture<>();
 
+    @GuardedBy("this")
     long totalBatchCount;
 
     @GuardedBy("this")

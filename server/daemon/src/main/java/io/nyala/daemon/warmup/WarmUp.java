@@ -7,7 +7,7 @@ import io.nyala.daemon.session.LocalSession;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.scan.FileTableAccess;
-import io.nyala.health.MembershipView;
+import io.nyala.health.FixedMembership;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.config.TransportConfig;
@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -144,7 +145,8 @@ public final class WarmUp implements AutoCloseable {
             engines.add(new ExecutionEngine(EXECUTION_CONFIG, new FileTableAccess(store)));
             Coordinator coordinator = new Coordinator(
                     transports.get(index),
-                    new FixedMembership(new MembershipView(workers), worker),
+                    new FixedMembership(
+                            workers.stream().collect(Collectors.toMap(WorkerInfo::name, info -> info)), worker.name()),
                     metadata,
                     store,
                     engines.getLast(),

@@ -67,7 +67,12 @@ public final class PostgresServer implements AutoCloseable {
 
     /** Connects as a superuser. As with Nyala, the driver sets the session's time zone to the JVM's. */
     public Connection openConnection() throws SQLException {
-        return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/postgres", USER_NAME, password);
+        return openConnection("postgres");
+    }
+
+    public Connection openConnection(String databaseName) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + port + "/" + databaseName, USER_NAME, password);
     }
 
     /** Removes PARTITIONED BY, so that one CREATE TABLE statement serves both systems. */

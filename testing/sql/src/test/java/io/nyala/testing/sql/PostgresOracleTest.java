@@ -152,27 +152,56 @@ class PostgresOracleTest {
         runComparisons(cluster, List.of(PostgresOracleTest::compareAnalystQueries));
     }
 
+    @Test
+    void matchesOnDbtBuilds() throws Exception {
+        List<String> statements = new ArrayList<>(readAnalystStatements("dbt-first-build.sql"));
+        for (int run = 1; run <= 3; run++) {
+            for (String sql : readAnalystStatements("dbt-later-build.sql")) {
+                statements.add(
+                        sql.replace("${run}", Integer.toString(run)).replace("${previous}", Integer.toString(run - 1)));
+            }
+        }
+        try (Connection connection = postgres.openConnection()) {
+            LocalCluster.executeSql(connection, "CREATE DATABASE nyala");
+        }
+        try (Connection nyalaConnection = cluster.openConnection(0);
+                Connection postgresConnection = postgres.openConnection("nyala")) {
+            assertThat(compareStatements(nyalaConnection, postgresConnection, statements))
+                    .isEmpty();
+        }
+    }
+
     private static List<String> compareAnalystQueries(Connection nyalaConnection, Connection postgresConnection)
             throws Exception {
         for (String statement : readAnalystStatements("schema.sql")) {
             LocalCluster.executeSql(nyalaConnection, statement);
             LocalCluster.executeSql(postgresConnection, PostgresServer.removePartitioning(statement));
         }
+        List<String> failures =
+                compareStatements(nyalaConnection, postgresConnection, readAnalystStatements("answered.sql"));
+        for (String sql : readAnalystStatements("refused.sql")) {
+            assertThat(QueryOutcome.executeStatement(nyalaConnection, sql).sqlState())
+                    .as(sql)
+                    .isIn("0A000", "42883");
+        }
+        return failures;
+    }
+
+    private static List<String> compareStatements(
+            Connection nyalaConnection, Connection postgresConnection, List<String> statements) {
         List<String> failures = new ArrayList<>();
-        for (String sql : readAnalystStatements("answered.sql")) {
-            QueryOutcome expected = QueryOutcome.executeStatement(postgresConnection, sql);
+        for (String sql : statements) {
+            QueryOutcome expected =
+                    QueryOutcome.executeStatement(postgresConnection, PostgresServer.removePartitioning(sql));
             QueryOutcome actual = QueryOutcome.executeStatement(nyalaConnection, sql);
-            assertThat(expected.sqlState()).as(sql).isNull();
+            assertThat(expected.sqlState())
+                    .as("%s: %s", sql, expected.errorMessage())
+                    .isNull();
             String difference = OutcomeComparison.findDifference(
                     expected, actual, FINAL_ORDER_BY.matcher(sql).find());
             if (difference != null || !expected.columnNames().equals(actual.columnNames())) {
                 failures.add("%s; columns %s%n  %s".formatted(difference, actual.columnNames(), sql));
             }
-        }
-        for (String sql : readAnalystStatements("refused.sql")) {
-            assertThat(QueryOutcome.executeStatement(nyalaConnection, sql).sqlState())
-                    .as(sql)
-                    .isIn("0A000", "42883");
         }
         return failures;
     }

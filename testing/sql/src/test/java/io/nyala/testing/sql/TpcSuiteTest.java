@@ -1,8 +1,6 @@
 package io.nyala.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import io.nyala.benchmark.suite.ExpectedAnswer;
@@ -14,10 +12,9 @@ import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -25,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Compares every query of a suite with DuckDB. Small tables need no exchanges, so each query also runs with every shuffle
- * and every cost-based rewrite forced. A query whose expected answer has no value is compared too, but is reported as skipped.
+ * and every cost-based rewrite forced. Every answer must have a value other than NULL and 0.
  * -Dtpc.dataDirectory keeps the generated files between runs.
  */
 public abstract class TpcSuiteTest {
@@ -35,9 +32,19 @@ public abstract class TpcSuiteTest {
 
     protected abstract QuerySuite createSuite(double scaleFactor) throws SQLException;
 
-    /** Returns how many queries may have no row, only NULLs or an error as their answer at scale factor 0.01. */
-    protected int getMaxEmptyAnswerCount() {
-        return 0;
+    /** Returns the shape of a SyntheticSuite with a few row groups per file. */
+    protected static Map<String, String> createShape(double scaleFactor, String cardinality) {
+        return Map.of(
+                "rows",
+                Long.toString(Math.round(6e6 * scaleFactor)),
+                "file_rows",
+                "20000",
+                "row_group_rows",
+                "8192",
+                "null_fraction",
+                "0.1",
+                "cardinality",
+                cardinality);
     }
 
     @TestFactory
@@ -60,46 +67,42 @@ public abstract class TpcSuiteTest {
         LocalCluster.executeSql(
                 sessions.getLast(),
                 "SET disabled_optimizer_rules = 'replicate_scans,broadcast_joins,gather_small_inputs,check_benefits'");
-        List<String> emptyQueryNames = new ArrayList<>();
-        Stream<DynamicTest> comparisons = suite.readQueries().entrySet().stream()
-                .map(query -> dynamicTest("query " + query.getKey(), () -> {
-                    if (!compareAnswers(query.getValue(), duckDb, sessions)) {
-                        emptyQueryNames.add(query.getKey());
-                        abort("the expected answer has no value at scale factor " + SCALE_FACTOR);
-                    }
-                }));
-        DynamicTest emptyAnswerLimit = dynamicTest(
-                "empty answers stay within the limit",
-                () -> assertThat(emptyQueryNames).hasSizeLessThanOrEqualTo(getMaxEmptyAnswerCount()));
-        return Stream.concat(comparisons, Stream.of(emptyAnswerLimit))
+        return readQueries(suite).entrySet().stream()
+                .map(query -> dynamicTest(
+                        "query " + query.getKey(), () -> compareAnswers(query.getValue(), duckDb, sessions)))
                 .onClose(() -> closeAll(List.of(sessions.getFirst(), sessions.getLast(), duckDb, cluster)));
     }
 
-    /** Returns whether the answers, which must match, have a value other than NULL. */
-    private static boolean compareAnswers(String sql, Connection duckDb, List<Connection> sessions)
-            throws SQLException {
-        ExpectedAnswer expected;
-        try {
-            expected = new ExpectedAnswer(duckDb, sql);
-        } catch (SQLException e) {
-            // Below scale factor 1, a few ratios have an empty denominator.
-            assertThat(SCALE_FACTOR).isLessThan(1);
-            assertThat(e.getMessage()).contains("Division by zero");
-            for (Connection session : sessions) {
-                assertThatThrownBy(() -> QueryAnswer.fetchAnswer(session, sql))
-                        .hasMessageContaining("division by zero");
-            }
-            return false;
+    /** Below scale factor 1, applies the lines of the suite's file in the resource directory parameters. */
+    private static Map<String, String> readQueries(QuerySuite suite) {
+        Map<String, String> queries = new LinkedHashMap<>(suite.readQueries());
+        if (SCALE_FACTOR < 1) {
+            String path = "/parameters/" + suite.getName().replaceFirst("_.*", ".txt");
+            QuerySuite.readResource(path)
+                    .lines()
+                    .filter(line -> !line.startsWith("#"))
+                    .forEach(line -> {
+                        String[] fields = line.split(" => ", 3);
+                        for (String name : fields[0].split(",", -1)) {
+                            assertThat(queries.get(name)).as(line).containsPattern(fields[1]);
+                            queries.put(name, queries.get(name).replaceAll(fields[1], fields[2]));
+                        }
+                    });
         }
-        boolean hasValue = false;
+        return queries;
+    }
+
+    private static void compareAnswers(String sql, Connection duckDb, List<Connection> sessions) throws SQLException {
+        ExpectedAnswer expected = new ExpectedAnswer(duckDb, sql);
         for (Connection session : sessions) {
             QueryAnswer actual = QueryAnswer.fetchAnswer(session, sql);
             assertThat(expected.findDifference(actual, 0))
                     .as("session %d: %s", sessions.indexOf(session), sql)
                     .isEmpty();
-            hasValue |= actual.rows().stream().flatMap(List::stream).anyMatch(Objects::nonNull);
+            assertThat(actual.rows().stream().flatMap(List::stream))
+                    .as("the answer of %s", sql)
+                    .anyMatch(value -> value instanceof Number number ? number.doubleValue() != 0 : value != null);
         }
-        return hasValue;
     }
 
     private static void closeAll(List<AutoCloseable> resources) {

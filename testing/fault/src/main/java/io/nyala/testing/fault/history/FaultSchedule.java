@@ -211,7 +211,7 @@ final class FaultSchedule {
                     links.add(new Link(peer, target));
                 }
             }
-            // With a single peer it is the link that is faulty, and either end may be blamed.
+            // With a single peer it is the link that is faulty, and either end may be reported as failed.
             if (peers.size() == 1) {
                 nodes.addAll(peers);
             }

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The text summary of a checked history, with the verdict in its last line. */
+/** The text summary of a checked history, with the overall result in its last line. */
 final class Report {
     private static final int EXAMPLES_PER_PROMISE = 8;
 

@@ -10,9 +10,4 @@ final class TpcdsTest extends TpcSuiteTest {
     protected QuerySuite createSuite(double scaleFactor) {
         return new TpcdsSuite(scaleFactor);
     }
-
-    @Override
-    protected int getMaxEmptyAnswerCount() {
-        return 25;
-    }
 }

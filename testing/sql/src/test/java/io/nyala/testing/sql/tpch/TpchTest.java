@@ -10,9 +10,4 @@ final class TpchTest extends TpcSuiteTest {
     protected QuerySuite createSuite(double scaleFactor) {
         return new TpchSuite(scaleFactor);
     }
-
-    @Override
-    protected int getMaxEmptyAnswerCount() {
-        return 1;
-    }
 }

@@ -1,22 +1,22 @@
-package io.nyala.daemon.warmup;
+package io.nyala.health;
 
-import io.nyala.health.MembershipService;
-import io.nyala.health.MembershipView;
-import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.Registration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
-/** The membership of the warm-up's private workers, which never changes. */
-record FixedMembership(MembershipView view, WorkerInfo localWorker) implements MembershipService {
+/** A membership without a health service, as of the warm-up's private workers. It notifies no listener. */
+public record FixedMembership(Map<String, WorkerInfo> workersByName, String localName) implements MembershipService {
     @Override
     public MembershipView getView() {
-        return view;
+        return new MembershipView(List.copyOf(workersByName.values()));
     }
 
     @Override
     public WorkerInfo getLocalWorker() {
-        return localWorker;
+        return Objects.requireNonNull(workersByName.get(localName));
     }
 
     @Override
