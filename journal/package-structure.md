@@ -22,9 +22,13 @@ of the two resolved those. The rest needed a change of code:
 replicas, the health service and a worker.
 
 `@GuardedBy` was tried on the private mutable fields of each class that synchronizes, and kept where Error Prone could prove it.
-A field that is also used in a lambda, or by one thread without the lock, has no annotation. Those were not examined for races.
+A field that is also used in a lambda, or by one thread without the lock, has no annotation. Those were not examined for races,
+except in `LoadMeter`, `ScanQueue`, `PermitQueue`, `SpillableRows` and `WindowExecution`, which are now annotated.
 
 ## Empty answers
 
 At scale factor 0.01, 25 of the 103 TPC-DS queries, one of TPC-H, five of the clicks suite and two of the sensors suite have no
-row, only NULLs, or a division by zero. They are still compared, but are reported as skipped, and one more fails the test.
+row, only NULLs, or a division by zero. They were first reported as skipped. Six more TPC-DS answers were only zero counts.
+
+A larger scale would cost minutes, and the data has only one warehouse and two stores, so the tests now widen the conditions of those
+queries (`testing/sql/src/test/resources/parameters`). Every answer must have a value other than NULL and 0. All matched DuckDB at once.

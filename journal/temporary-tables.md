@@ -22,8 +22,9 @@ snapshot costs one map insertion per relation, whatever the number of files. A s
 none of this.
 
 - **Cleanup needed no new protocol.** The files belong to writes that stay open. The catalog already aborts the writes of a
-  restarted coordinator, and those older than `write-timeout`. The second rule also ends a table whose session is alive, so
-  a read checks for it and says so.
+  restarted coordinator, and those older than `write-timeout`. At first the second rule also ended a table whose session was alive.
+  A worker now lists these writes in its report to the catalog, which restarts their timeout. Rewriting old rows at the next
+  statement would not have covered an idle session. A read still checks for an aborted write, and says so.
 - **Replica set ids are private.** An uncommitted file can get the id that the catalog later gives to another set, so the
   copy renumbers them from 2^30.
 - **Table ids come from the catalog,** so no cache or history confuses the tables of two sessions.
@@ -47,3 +48,7 @@ The package dbt-postgres could not be installed. dbt-core 1.11 ran instead with 
 kinds of statement that the source of dbt-postgres shows. A project with a seed, views, tables below views, three
 incremental strategies, a snapshot, grants and `persist_docs` was built three times with changed sources. All rows, column
 types and comments equalled PostgreSQL's after each build.
+
+That run missed a defect. dbt qualifies each relation with its database, so `persist_docs` names a column in four parts, which the
+parser refused. `PostgresOracleTest` found it with a model-written script of dbt's kinds of statement. dbt also cancels a run with
+`pg_terminate_backend`, which needed a list of idle sessions; it is also the only way to end an abandoned transaction's locks.

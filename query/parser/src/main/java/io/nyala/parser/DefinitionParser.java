@@ -215,7 +215,7 @@ final class DefinitionParser {
         if (keyword == null) {
             throw createObjectError(tokens, "COMMENT ON");
         }
-        QualifiedName name = tokens.readQualifiedName();
+        QualifiedName name = keyword.equals("column") ? tokens.readQualifiedColumnName() : tokens.readQualifiedName();
         tokens.expectTokens("is");
         return new Statement.Comment(
                 Statement.CommentTarget.valueOf(keyword.toUpperCase(Locale.ROOT)),

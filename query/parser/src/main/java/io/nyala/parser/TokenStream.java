@@ -166,14 +166,24 @@ final class TokenStream {
         }
     }
 
+    /** Reads a name, which may follow a schema and a database. */
     QualifiedName readQualifiedName() {
+        return readDottedName(3);
+    }
+
+    /** Reads a column's name, which may follow that of readQualifiedName. */
+    QualifiedName readQualifiedColumnName() {
+        return readDottedName(4);
+    }
+
+    private QualifiedName readDottedName(int maxPartCount) {
         int position = getPosition();
         List<String> parts = new ArrayList<>(List.of(readIdentifier()));
         while (acceptToken(".")) {
             parts.add(readLabel());
         }
         QualifiedName name = new QualifiedName(parts, position);
-        if (parts.size() > 3) {
+        if (parts.size() > maxPartCount) {
             throw new NyalaException(SqlState.SYNTAX_ERROR, "improper qualified name (too many dotted names): " + name)
                     .withPosition(position);
         }

@@ -118,16 +118,29 @@ final class PgConnection {
     /** Ends a TLS session in order. The write can block, so the socket is closed after CLOSE_TIMEOUT in any case. */
     private void sendCloseNotify(Socket socket) throws IOException {
         if (socket instanceof SSLSocket) {
-            CompletableFuture.delayedExecutor(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .execute(this::closeSocket);
+            scheduleClose();
             socket.shutdownOutput();
         }
+    }
+
+    /** The session's thread may be blocked in a write to a client that does not read, so this also closes the socket. */
+    private void terminateConnection() {
+        ConnectionException reason =
+                new ConnectionException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+        Optional.ofNullable(session).ifPresent(current -> current.cancelSession(reason));
+        Optional.ofNullable(queue).ifPresent(messages -> messages.failQueue(reason));
+        scheduleClose();
+    }
+
+    private void scheduleClose() {
+        CompletableFuture.delayedExecutor(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(this::closeSocket);
     }
 
     private void runSession(StartupHandler.Login login, MessageQueue messages, MessageWriter writer) {
         queue = messages;
         registry.acquireSessionPermit(login.role());
-        WireChannel channel = new WireChannel(key.processId(), messages, writer);
+        WireChannel channel = new WireChannel(key.processId(), messages, writer, this::terminateConnection);
         try (ClientSession openedSession =
                 sessionProvider.openSession(login.role().name(), login.parameters(), channel)) {
             session = openedSession;

@@ -10,8 +10,10 @@ final class WireChannel implements ClientChannel {
     private final int processId;
     private final MessageQueue messages;
     private final MessageWriter writer;
+    private final Runnable terminator;
 
-    WireChannel(int processId, MessageQueue messages, MessageWriter writer) {
+    WireChannel(int processId, MessageQueue messages, MessageWriter writer, Runnable terminator) {
+        this.terminator = terminator;
         this.processId = processId;
         this.messages = messages;
         this.writer = writer;
@@ -25,6 +27,11 @@ final class WireChannel implements ClientChannel {
     @Override
     public long getRequestNanos() {
         return messages.getRequestNanos();
+    }
+
+    @Override
+    public void terminateConnection() {
+        terminator.run();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.metadata.state.MetadataState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ final class ExpiryTracker {
     private final CatalogConfig config;
     private final MonotonicClock clock;
     private final Deque<Sample> retirementSamples = new ArrayDeque<>();
-    private final Map<Long, Long> firstSeenNanosByWriteId = new HashMap<>();
+    private final Map<Long, Long> timeoutStartNanosByWriteId = new HashMap<>();
 
     private record Sample(long nanos, long version) {}
 
@@ -48,11 +49,17 @@ final class ExpiryTracker {
 
     /** Returns the open writes that have timed out, or whose coordinator has restarted since it began them. */
     List<Long> findAbandonedWrites(MetadataState state, WorkerRegistry workers) {
-        firstSeenNanosByWriteId.keySet().retainAll(state.getOpenWrites().keySet());
+        timeoutStartNanosByWriteId.keySet().retainAll(state.getOpenWrites().keySet());
         List<Long> writeIds = new ArrayList<>();
         state.getOpenWrites().forEach((writeId, coordinator) -> {
-            long ageNanos = clock.getNanos() - firstSeenNanosByWriteId.computeIfAbsent(writeId, _ -> clock.getNanos());
             WorkerRegistry.Worker worker = workers.findWorker(coordinator.name());
+            if (worker != null
+                    && workers.isResponsive(coordinator.name())
+                    && Collections.binarySearch(worker.report().getRetainedWriteIdsList(), writeId) >= 0) {
+                timeoutStartNanosByWriteId.remove(writeId);
+            }
+            long ageNanos =
+                    clock.getNanos() - timeoutStartNanosByWriteId.computeIfAbsent(writeId, _ -> clock.getNanos());
             if (ageNanos >= config.writeTimeout().toNanos()
                     || (worker != null && worker.report().getStartIncarnation() > coordinator.incarnation())) {
                 writeIds.add(writeId);

@@ -44,6 +44,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -76,6 +77,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private final VisibilityFence fence;
     private final DurabilityWaiters durabilityWaiters;
     private final Queue<Integer> unusedObjectIds = new ConcurrentLinkedQueue<>();
+    private final Set<Long> retainedWriteIds = new ConcurrentSkipListSet<>();
     private final Set<Long> abortedWriteIds = ConcurrentHashMap.newKeySet();
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new ConcurrentSkipListMap<>();
     private final List<Registration> registrations = new ArrayList<>();
@@ -229,7 +231,13 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     @Override
+    public void retainWrite(long writeId) {
+        retainedWriteIds.add(writeId);
+    }
+
+    @Override
     public void abortWrite(long writeId) {
+        retainedWriteIds.remove(writeId);
         abortedWriteIds.add(writeId);
         transport.getControlLoop().execute(this::sendAborts);
     }
@@ -385,6 +393,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .setStorageFailed(replica.hasStorageFailed())
                 .setStartIncarnation(startIncarnation)
+                .addAllRetainedWriteIds(retainedWriteIds)
                 .setApplied(state.getPosition())
                 .setDurable(replica.getDurablePosition())
                 .addAllWitnessNames(state.getWitnessNames())

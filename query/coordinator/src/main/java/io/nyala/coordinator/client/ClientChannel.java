@@ -11,6 +11,9 @@ public interface ClientChannel {
     /** Returns a System.nanoTime value at which the current request had been received completely. */
     long getRequestNanos();
 
+    /** Ends the connection, and with it the session. For any thread; it does not block. */
+    default void terminateConnection() {}
+
     void sendNotice(Notice notice);
 
     /**

@@ -43,6 +43,21 @@ public record VisibleQueries(QueryHistory history, int roleId, String userName) 
         return isCancelled;
     }
 
+    /** Blocks, and returns the running statements without their counters, and the sessions that have none. */
+    public List<QueryInfo> listSessions() {
+        return history.listClusterSessions(roleId == ALL_ROLES ? null : userName).stream()
+                .filter(this::isVisible)
+                .map(VisibleQueries::removeCounters)
+                .toList();
+    }
+
+    /** Blocks, and returns whether the session with processId was visible. */
+    public boolean terminateBackend(int processId) {
+        return listSessions().stream()
+                .anyMatch(info -> info.getProcessId() == processId
+                        && history.terminateClusterSession(info.getCoordinatorName(), processId));
+    }
+
     public Optional<QueryDetail> findLocalDetail(String queryId) {
         return history.findLocalDetail(queryId)
                 .filter(detail -> isVisible(detail.info()))
@@ -66,6 +81,7 @@ public record VisibleQueries(QueryHistory history, int roleId, String userName) 
                 .setCoordinatorName(info.getCoordinatorName())
                 .setUserName(info.getUserName())
                 .setRoleId(info.getRoleId())
+                .setProcessId(info.getProcessId())
                 .setText(info.getText())
                 .setState(info.getState())
                 .setSqlState(info.getSqlState())

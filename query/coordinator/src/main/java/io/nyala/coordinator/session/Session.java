@@ -21,6 +21,7 @@ import io.nyala.metadata.state.TemporaryRelations;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
+import io.nyala.rpc.Registration;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
@@ -42,6 +43,8 @@ public final class Session implements ClientSession {
     private final SessionFence fence;
     private final CatalogCalls catalogCalls;
     private final SessionMemory memory;
+    private final SessionActivity activity;
+    private final Registration activityRegistration;
     private final TemporarySchema temporarySchema;
     private final Cancellation cancellation = new Cancellation();
     private final StatementRegistry statements = new StatementRegistry();
@@ -67,6 +70,8 @@ public final class Session implements ClientSession {
         fence = new SessionFence(services.metadata(), settings);
         catalogCalls =
                 new CatalogCalls(services.metadata(), () -> settings.isEnabled(Setting.SYNC_MODE), System::nanoTime);
+        activity = new SessionActivity(role, channel);
+        activityRegistration = services.history().addSession(channel.getProcessId(), activity);
     }
 
     @Override
@@ -209,6 +214,7 @@ public final class Session implements ClientSession {
 
     @Override
     public void close() {
+        activityRegistration.close();
         rollbackTransaction();
         portals.closeAll();
         temporarySchema.replaceRelations(TemporaryRelations.EMPTY);
@@ -425,6 +431,7 @@ public final class Session implements ClientSession {
     }
 
     private void finishRequest() {
+        activity.setStatus(getTransactionStatus());
         memory.releaseStatement();
         updateRetainedBytes();
         portals.setScriptPortals(List.of());

@@ -96,6 +96,7 @@ record CatalogFunctions(CatalogView catalog) {
                         .map(relation -> relation.getStatistics().sizeBytes())
                         .orElse(null);
             case "pg_database_size" -> getDatabaseSize();
+            case "pg_terminate_backend" -> catalog.getVisibleQueries().terminateBackend((int) oid);
             case "pg_cancel_backend" -> catalog.getVisibleQueries().cancelBackend((int) oid);
             case "has_load_label" -> catalog.getSnapshot().hasLabel((int) oid, (String) arguments.getLast());
             default -> throw createUnknownFunctionError(name);

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The tables of the system schema. Those about data list only the tables that the role may select from. */
@@ -31,14 +30,6 @@ final class ClusterTables {
     }
 
     /** Returns a table without columns, whose rows are the queries of all workers that satisfy isListed. */
-    static SystemTable<QueryInfo> defineQueryTable(String name, Predicate<QueryInfo> isListed) {
-        return SystemTable.ofSmall(
-                        name,
-                        catalog -> catalog.getVisibleQueries().listQueries().stream()
-                                .filter(isListed))
-                .markBlocking();
-    }
-
     private static SystemTable<WorkerInfo> defineNodes() {
         return SystemTable.ofSmall(
                         "nodes", catalog -> catalog.getEnvironment().membership().getView().getWorkers().stream())
@@ -132,7 +123,9 @@ final class ClusterTables {
 
     /** Has one column per field of QueryInfo, with durations in milliseconds. */
     private static SystemTable<QueryInfo> defineQueries() {
-        SystemTable<QueryInfo> table = defineQueryTable("queries", _ -> true);
+        SystemTable<QueryInfo> table = SystemTable.ofSmall(
+                        "queries", catalog -> catalog.getVisibleQueries().listQueries().stream())
+                .markBlocking();
         for (FieldDescriptor field : QueryInfo.getDescriptor().getFields()) {
             String name = field.getName();
             if (name.endsWith("_nanos")) {

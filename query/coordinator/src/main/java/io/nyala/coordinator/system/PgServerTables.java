@@ -181,15 +181,16 @@ final class PgServerTables {
     }
 
     private static SystemTable<QueryInfo> defineActivity() {
-        return ClusterTables.defineQueryTable(
-                        "pg_stat_activity", info -> info.getState().equals("running"))
+        return SystemTable.ofSmall("pg_stat_activity", catalog -> catalog.getVisibleQueries().listSessions().stream())
+                .markBlocking()
                 .addConstants("datid oid", CatalogView.DATABASE_OID)
                 .addConstants("datname name", CatalogView.DATABASE_NAME)
                 .addColumns("pid int4", QueryInfo::getProcessId)
                 .addColumns("usesysid oid", QueryInfo::getRoleId)
                 .addColumns("usename name", QueryInfo::getUserName)
-                .addColumns("query_start timestamptz", QueryInfo::getStartMicros)
-                .addConstants("state text", "active")
+                .addColumns(
+                        "query_start timestamptz", info -> info.getQueryId().isEmpty() ? null : info.getStartMicros())
+                .addColumns("state text", info -> info.getQueryId().isEmpty() ? info.getState() : "active")
                 .addColumns("query text", QueryInfo::getText)
                 .addConstants("backend_type text", "client backend")
                 .addNulls(

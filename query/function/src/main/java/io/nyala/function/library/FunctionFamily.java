@@ -111,7 +111,7 @@ public enum FunctionFamily {
             pg_client_encoding getdatabaseencoding pg_typeof pg_encoding_to_char pg_get_keywords \
             pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_conversion_is_visible \
             pg_statistics_obj_is_visible pg_ts_config_is_visible pg_partition_ancestors pg_available_extensions \
-            pg_char_to_encoding pg_cancel_backend acldefault pg_options_to_table $name_byte""");
+            pg_char_to_encoding pg_cancel_backend pg_terminate_backend acldefault pg_options_to_table $name_byte""");
 
     private final String title;
     private final String names;

@@ -99,6 +99,10 @@ final class SessionFunctionFamily {
                         "pg_cancel_backend(int4) bool",
                         "Cancels the running statement of the session with this pid in pg_stat_activity, on any worker.")
                 .markVolatile();
+        declareDelegate(
+                        "pg_terminate_backend(int4) bool",
+                        "Ends the session with this pid, on any worker, and rolls back its transaction.")
+                .markVolatile();
         declareDelegate("cancel_query(text) bool", "Cancels the query with this id in system.queries.")
                 .markVolatile();
         declareDelegate(

@@ -6,6 +6,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.rpc.Lane;
+import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.proto.QueryList;
@@ -19,11 +20,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +53,17 @@ public final class QueryHistory {
     @GuardedBy("this")
     private final SequencedMap<String, SoftReference<QueryDetail>> recentPlans = new LinkedHashMap<>();
 
+    private final Map<Integer, OpenSession> sessionsByProcessId = new ConcurrentHashMap<>();
     private final AtomicLong lastSequence = new AtomicLong(System.currentTimeMillis() * 1000);
     private volatile Consumer<QueryInfo> completionListener = _ -> {};
+
+    /** A client's session, for other threads. No method blocks. */
+    public interface OpenSession {
+        /** Returns the session's user, process id and state in pg_stat_activity. */
+        QueryInfo describeActivity();
+
+        void terminateSession();
+    }
 
     public QueryHistory(RpcTransport transport, MembershipService membership) {
         this.transport = transport;
@@ -104,6 +117,26 @@ public final class QueryHistory {
     public List<QueryInfo> listClusterQueries(@Nullable String userName) {
         QuerySelector selector = createSelector("", userName);
         return askWorkers(MessageTypes.LIST_QUERIES, selector, _ -> true, () -> listLocalQueries(selector));
+    }
+
+    public Registration addSession(int processId, OpenSession session) {
+        sessionsByProcessId.put(processId, session);
+        return () -> sessionsByProcessId.remove(processId, session);
+    }
+
+    /** Like listClusterQueries, but returns the running queries, and the sessions that have none. */
+    public List<QueryInfo> listClusterSessions(@Nullable String userName) {
+        QuerySelector selector =
+                createSelector("", userName).toBuilder().setListsSessions(true).build();
+        return askWorkers(MessageTypes.LIST_QUERIES, selector, _ -> true, () -> listLocalQueries(selector));
+    }
+
+    /** Blocks, and returns whether the worker had a session with processId. */
+    public boolean terminateClusterSession(String workerName, int processId) {
+        QuerySelector selector =
+                QuerySelector.newBuilder().setTerminatedProcessId(processId).build();
+        return !askWorkers(MessageTypes.CANCEL_QUERY, selector, workerName::equals, () -> cancelLocalQuery(selector))
+                .isEmpty();
     }
 
     /** Blocks, and returns whether the query was running. A userName other than null must be the query's. */
@@ -175,13 +208,32 @@ public final class QueryHistory {
     }
 
     private synchronized QueryList listLocalQueries(QuerySelector selector) {
-        Stream<QueryInfo> queries = Stream.concat(streamRunningQueries(), recentQueries.values().stream());
+        Stream<QueryInfo> queries = Stream.concat(
+                streamRunningQueries(),
+                selector.getListsSessions() ? streamSessionsWithoutQuery() : recentQueries.values().stream());
         return QueryList.newBuilder()
                 .addAllQueries(queries.filter(info -> isVisible(info, selector)).toList())
                 .build();
     }
 
+    @GuardedBy("this")
+    private Stream<QueryInfo> streamSessionsWithoutQuery() {
+        Set<Integer> busyIds =
+                streamRunningQueries().map(QueryInfo::getProcessId).collect(Collectors.toSet());
+        return sessionsByProcessId.values().stream()
+                .map(OpenSession::describeActivity)
+                .filter(info -> isListed(info) && !busyIds.contains(info.getProcessId()))
+                .map(info -> info.toBuilder()
+                        .setCoordinatorName(transport.getLocalIdentity().name())
+                        .build());
+    }
+
     private QueryList cancelLocalQuery(QuerySelector selector) {
+        OpenSession session = sessionsByProcessId.get(selector.getTerminatedProcessId());
+        if (session != null) {
+            session.terminateSession();
+            return QueryList.newBuilder().addQueries(session.describeActivity()).build();
+        }
         TrackedQuery query;
         synchronized (this) {
             query = runningQueries.get(selector.getQueryId());

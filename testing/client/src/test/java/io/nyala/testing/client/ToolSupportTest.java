@@ -11,8 +11,11 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -107,7 +110,7 @@ class ToolSupportTest extends ClientTestBase {
             Future<?> sleep = executor.submit(() -> assertFails(target, "SELECT pg_sleep(100)", "57014"));
             Await.waitUntil(
                     "the statement runs",
-                    () -> !query("SELECT FROM pg_stat_activity WHERE pid = " + processId)
+                    () -> !query("SELECT FROM pg_stat_activity WHERE state = 'active' AND pid = " + processId)
                             .isEmpty());
 
             assertThat(query(otherUser, cancelSql)).containsExactly("f");
@@ -115,6 +118,33 @@ class ToolSupportTest extends ClientTestBase {
 
             sleep.get();
             assertThat(query(target, "SELECT 1")).containsExactly("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"active", "idle in transaction"})
+    void terminatesASessionOfAnotherWorkerAndReleasesItsLocks(String state) throws Exception {
+        execute("CREATE USER " + schemaName + " PASSWORD 'password-for-tests'", "CREATE TABLE t AS SELECT 1 AS n");
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+                Connection target = openConnection(1, Map.of());
+                Connection otherUser =
+                        openConnection(2, Map.of("user", schemaName, "password", "password-for-tests"))) {
+            String processId = query(target, "SELECT pg_backend_pid()").getFirst();
+            String stateSql = "SELECT state FROM pg_stat_activity WHERE pid = " + processId;
+            String terminateSql = "SELECT pg_terminate_backend(" + processId + ")";
+            query(target, "BEGIN; UPDATE t SET n = 100");
+            FutureTask<?> sleep = new FutureTask<>(() -> assertFails(target, "SELECT pg_sleep(100)", "57P01"));
+            if (state.equals("active")) {
+                executor.execute(sleep);
+            }
+            Await.waitUntil("the session is " + state, () -> query(stateSql).equals(List.of(state)));
+
+            assertThat(query(otherUser, terminateSql)).containsExactly("f");
+            assertThat(query(terminateSql)).containsExactly("t");
+            assertThat(query("UPDATE t SET n = n + 1 RETURNING n")).containsExactly("2");
+            sleep.run();
+            sleep.get();
+            assertThat(query(stateSql)).isEmpty();
         }
     }
 

@@ -38,12 +38,27 @@ class TemporaryTableFaultTest {
     }
 
     @Test
-    void tableThatOutlivesTheWriteTimeoutIsRefused(@TempDir Path directory) throws Exception {
+    void tableExpiresOnlyIfItsWorkerIsUnreachableForTheWriteTimeout(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 1, 1, HEAP_BYTES, Map.of("write-timeout", "5s"));
                 Connection session = cluster.openConnection(0)) {
             executeSql(session, CREATE_SQL);
+            try (Connection other = cluster.openConnection(0)) {
+                executeSql(other, "BEGIN; CREATE TABLE uncommitted AS SELECT 1 AS n");
+                Await.waitUntil("a later write has expired", () -> countDataFiles(cluster) < 2);
+            }
+            assertThat(executeSql(session, "SELECT sum(n) FROM scratch")).containsExactly(List.of("5050"));
+
+            executeSql(session, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE scratch");
+            cluster.freezeNodes("worker-1");
+            double version = cluster.readMetric("catalog-1", "nyala_metadata_version");
+            Await.waitUntil(
+                    "the write is aborted", () -> cluster.readMetric("catalog-1", "nyala_metadata_version") > version);
+            cluster.resumeNodes("worker-1");
             Await.waitUntil("the write has expired", () -> countDataFiles(cluster) == 0);
 
+            assertThatThrownBy(() -> executeSql(session, "SELECT (SELECT count(*) FROM scratch)"))
+                    .hasFieldOrPropertyWithValue("SQLState", "55000");
+            executeSql(session, "ROLLBACK");
             assertThatThrownBy(() -> executeSql(session, "SELECT sum(n) FROM scratch"))
                     .hasFieldOrPropertyWithValue("SQLState", "55000")
                     .hasMessageContaining("has expired");
