@@ -113,3 +113,59 @@ passes, at a load average of about 30.
 The growth does not rise with the size, and DuckDB's is above ten as well. That fits tables and sort runs that outgrow the
 caches, not a quadratic step; cache misses were not counted. The 4.1x of `group_joined_text` at 2 million rows is above its 1.7x,
 2.7x and 2.3x at the other sizes. It was among the first cases of a new JVM, with only two passes, and was not repeated.
+
+## All cases beside DuckDB
+
+`bin/benchmark operator compare`, before the work on spilling and on the untuned suites.
+The figures are from two threads per engine, with a 2,500 MB heap and `-XX:ActiveProcessorCount=2`, on a shared AMD EPYC
+machine at a load average near 100. Single cells differ by up to 50% between runs. The median ratio is 0.8 at the small
+size and 0.8 at the large one.
+
+| CPU ms, Nyala / DuckDB | 500,000 rows | Ratio | 5 million rows | Ratio |
+|---|--:|--:|--:|--:|
+| `scan_numbers` | 15 / 15 | 1.0 | 95 / 95 | 1.0 |
+| `scan_text` | 90 / 80 | 1.1 | 780 / 640 | 1.2 |
+| `scan_selective` | 32 / 27 | 1.2 | 380 / 230 | 1.7 |
+| `scan_wide_rows` | 50 / 80 | 0.6 | 300 / 280 | 1.1 |
+| `scan_small_files` | 16 / 63 | 0.3 | 90 / 440 | 0.2 |
+| `group_few_keys` | 21 / 21 | 1.0 | 85 / 150 | 0.6 |
+| `group_sorted_key` | 27 / 30 | 0.9 | 350 / 440 | 0.8 |
+| `group_dense_key` | 30 / 38 | 0.8 | 410 / 510 | 0.8 |
+| `group_sparse_key` | 43 / 40 | 1.1 | 360 / 570 | 0.6 |
+| `group_skewed_key` | 25 / 38 | 0.7 | 280 / 360 | 0.8 |
+| `group_text` | 105 / 85 | 1.2 | 1050 / 1000 | 1.1 |
+| `group_unique_text` | 170 / 180 | 0.9 | 2130 / 2280 | 0.9 |
+| `group_mixed_keys` | 150 / 150 | 1.0 | 2280 / 1570 | 1.5 |
+| `group_joined_text` | 115 / 67 | 1.7 | 2120 / 790 | 2.7 |
+| `group_rollup` | 50 / 67 | 0.8 | 200 / 440 | 0.5 |
+| `distinct_wide_rows` | 180 / 100 | 1.8 | 1520 / 720 | 2.1 |
+| `count_distinct` | 27 / 32 | 0.8 | 430 / 540 | 0.8 |
+| `count_distinct_twice` | 140 / 150 | 0.9 | 1610 / 1780 | 0.9 |
+| `group_median` | 63 / 48 | 1.3 | 690 / 420 | 1.6 |
+| `group_ordered_text` | 115 / 720 | 0.2 | 1740 / 10660 | 0.2 |
+| `join_dense_key` | 21 / 21 | 1.0 | 160 / 700 | 0.2 |
+| `join_sparse_key` | 40 / 53 | 0.8 | 590 / 770 | 0.8 |
+| `join_skewed_key` | 25 / 24 | 1.0 | 220 / 590 | 0.4 |
+| `join_two_keys` | 38 / 53 | 0.7 | 670 / 800 | 0.8 |
+| `join_text` | 90 / 110 | 0.8 | 1480 / 1390 | 1.1 |
+| `join_large_build` | 100 / 57 | 1.8 | 800 / 1350 | 0.6 |
+| `join_full` | 28 / 53 | 0.5 | 310 / 520 | 0.6 |
+| `join_anti` | 17 / 40 | 0.4 | 150 / 430 | 0.3 |
+| `join_wide_rows` | 57 / 90 | 0.6 | 450 / 390 | 1.2 |
+| `join_inequality` | 13 / 390 | <0.1 | 36 / 7620 | <0.1 |
+| `set_except` | 40 / 50 | 0.8 | 420 / 540 | 0.8 |
+| `sort_numbers` | 48 / 70 | 0.7 | 690 / 830 | 0.8 |
+| `sort_text` | 230 / 470 | 0.5 | 3430 / 4910 | 0.7 |
+| `sort_wide_rows` | 53 / 100 | 0.5 | 1090 / 560 | 1.9 |
+| `top_numbers` | 34 / 43 | 0.8 | 310 / 380 | 0.8 |
+| `top_text` | 53 / 48 | 1.1 | 490 / 340 | 1.4 |
+| `top_tied_key` | 25 / 32 | 0.8 | 180 / 220 | 0.8 |
+| `top_wide_rows` | 23 / 60 | 0.4 | 110 / 280 | 0.4 |
+| `top_per_partition` | 43 / 130 | 0.3 | 270 / 1480 | 0.2 |
+| `window_rank` | 53 / 90 | 0.6 | 620 / 890 | 0.7 |
+| `window_skewed_key` | 57 / 90 | 0.6 | 660 / 960 | 0.7 |
+| `window_total` | 27 / 24 | 1.1 | 260 / 170 | 1.5 |
+| `window_running_sum` | 120 / 100 | 1.2 | 1580 / 1140 | 1.4 |
+| `window_sliding_max` | 100 / 240 | 0.4 | 1350 / 1800 | 0.8 |
+| `window_lag` | 125 / 350 | 0.4 | 1680 / 3890 | 0.4 |
+| `unnest` | 150 / 1940 | 0.1 | 1790 / 18010 | 0.1 |

@@ -56,3 +56,32 @@ values in front of the HyperLogLog sketch should have removed most of that, and 
 **Still open.** The JMH benchmark ran twice, both times at a load average near 150, and single cells moved by up to 2.7x
 between the runs with no change to their code. One gap showed in both: unique text in a Snappy file takes 1.5-1.6 times
 DuckDB's time. The codec change took our own file of such text from 105 to 68 ns per row.
+
+## Beside DuckDB
+
+These figures are from a shared 32-core AMD EPYC at a load average of 50 to 230. Repeated runs there differ by a factor of
+two or more, so they show rough ratios only.
+
+`bin/benchmark parquet` reads and sums, or writes, one column of 1,048,576 rows on one thread. Each cell is the wall time
+in ns per row, Nyala / DuckDB, from one run. Nyala's reads include the block checksums.
+
+| Column | Read DuckDB's file (Snappy) | Read Nyala's file | Write |
+|---|---|---|---|
+| Sorted `bigint` | 8.3 / 10.7 | 4.1 / 7.5 | 46 / 107 |
+| Random `bigint` | 20.6 / 13.2 | 8.9 / 8.2 | 38 / 82 |
+| `bigint` with 10% NULL | 20.3 / 23.3 | 16.4 / 17.9 | 53 / 120 |
+| `numeric(12,2)` | 15.1 / 12.8 | 9.3 / 8.2 | 38 / 50 |
+| `double precision` | 3.9 / 8.2 | 13.3 / 9.7 | 48 / 40 |
+| 2,500 distinct integers | 4.4 / 8.7 | 17.0 / 10.3 | 33 / 40 |
+| 40 distinct texts | 2.9 / 7.4 | 8.1 / 11.9 | 72 / 123 |
+| Unique text | 115 / 77 | 68 / 50 | 250 / 275 |
+
+The next table is for 2 million generated rows with the 16 columns of TPC-H's `lineitem`, on three workers with 1 GiB heaps and
+three replicas: the median of three runs, each after a restart. The CPU time is that of the client and all workers, JVM
+start-up and JIT compilation included. DuckDB copies the same input to one Parquet file on four threads, in a running process.
+
+| Statement | Wall time | CPU time | DuckDB's wall time | DuckDB's CPU time |
+|---|---|---|---|---|
+| `CREATE TABLE AS`, the first query | 2.1 s | 9.3 s | 0.56 s | 1.6 s |
+| `CREATE TABLE AS`, the second | 1.8 s | 7.2 s | 0.56 s | 1.6 s |
+| `nyala load` of 86 MB of Parquet | 5.1 s | 10.1 s | 0.56 s | 1.6 s |
