@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -84,6 +85,12 @@ public final class OverloadCommand implements Callable<Integer> {
             description =
                     "Afterwards, drops ranges of 100,000 partitions by their second key, and times an unrelated INSERT.")
     private boolean dropsPartitions;
+
+    @Option(
+            names = "--slow-millis",
+            description =
+                    "Prints the due time of each probe that took at least this long, for comparison with the workers' logs.")
+    private long slowMillis = Long.MAX_VALUE;
 
     private byte[] copyInput = new byte[0];
 
@@ -194,7 +201,12 @@ public final class OverloadCommand implements Callable<Integer> {
                     } catch (SQLException _) {
                         failureCount.incrementAndGet();
                     }
-                    latencyMillis.add((System.nanoTime() - dueNanos) / 1_000_000);
+                    long millis = (System.nanoTime() - dueNanos) / 1_000_000;
+                    latencyMillis.add(millis);
+                    if (millis >= slowMillis) {
+                        System.out.printf(
+                                "slow probe: due at %s, %d ms%n", Instant.now().minusMillis(millis), millis);
+                    }
                     return connections.add(connection);
                 });
                 Thread.sleep(PROBE_INTERVAL);
@@ -206,8 +218,9 @@ public final class OverloadCommand implements Callable<Integer> {
         List<Long> sorted = latencyMillis.stream().sorted().toList();
         return sorted.isEmpty()
                 ? "no probe"
-                : "probe p50 %d p99 %d max %d ms, %d failed"
+                : "%d probes, p50 %d p99 %d max %d ms, %d failed"
                         .formatted(
+                                sorted.size(),
                                 sorted.get(sorted.size() / 2),
                                 sorted.get(sorted.size() * 99 / 100),
                                 sorted.getLast(),

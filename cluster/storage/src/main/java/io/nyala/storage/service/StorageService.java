@@ -60,8 +60,8 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final ExecutorService blockingExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("storage-io-", 0).factory());
     /** Platform threads, because computation on a virtual thread would keep other tasks off its carrier. */
-    private final ExecutorService fileExecutor =
-            ThreadPools.createOnDemandPool("storage-file", Runtime.getRuntime().availableProcessors());
+    private final ExecutorService fileExecutor = ThreadPools.createOnDemandPool(
+            "storage-file", Runtime.getRuntime().availableProcessors(), Thread.MIN_PRIORITY);
 
     private final SuspectReplicas suspects = new SuspectReplicas();
     private final List<Registration> registrations = new ArrayList<>();

@@ -4,7 +4,10 @@ import io.nyala.function.EvaluationMonitor;
 
 /** Stops the work of a session's own thread on cancellation: planning, and expressions such as those of INSERT ... VALUES. */
 final class StatementMonitor implements EvaluationMonitor {
-    /** Virtual threads are not preempted, so long work yields its carrier thread to other sessions. */
+    /**
+     * Virtual threads are not preempted, so long work yields its carrier thread to other sessions. A platform thread must
+     * not yield: on a busy worker it would wait for every other runnable thread. See journal/admission.md.
+     */
     private static final long TIME_SLICE_NANOS = 2_000_000;
 
     private final Cancellation cancellation;
@@ -25,7 +28,7 @@ final class StatementMonitor implements EvaluationMonitor {
     @SuppressWarnings("ThreadPriorityCheck")
     public void checkCancellation() {
         cancellation.checkNotCancelled();
-        if (System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
+        if (Thread.currentThread().isVirtual() && System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
             Thread.yield();
             sliceStartNanos = System.nanoTime();
         }
