@@ -254,7 +254,9 @@ final class TokenStream {
         String location = token.kind() == Kind.END
                 ? "at end of input"
                 : "at or near \"" + lexer.getExcerpt(token.startIndex(), token.endIndex()) + "\"";
-        return new NyalaException(SqlState.SYNTAX_ERROR, "syntax error " + location).withPosition(token.position());
+        return new NyalaException(SqlState.SYNTAX_ERROR, "syntax error " + location)
+                .withPosition(token.position())
+                .withHint(ForeignSyntax.findHint(text, token.startIndex()));
     }
 
     NyalaException createUnsupportedError(String feature) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves type names. */
 public final class TypeResolver {
@@ -98,7 +99,7 @@ public final class TypeResolver {
                                     SqlState.UNDEFINED_OBJECT,
                                     name.position(),
                                     "type \"" + name.name() + "\" does not exist")
-                            .withHint(Errors.suggestName("type", name.name(), new TreeSet<>(TYPES_BY_NAME.keySet())));
+                            .withHint(suggestType(name.name()));
         }
         DataType type = name.modifiers().isEmpty()
                 ? baseType
@@ -132,6 +133,20 @@ public final class TypeResolver {
                 && precision <= MAX_NUMERIC_MODIFIER
                 && Math.abs((long) scale) <= MAX_NUMERIC_MODIFIER
                 && (precision > DataType.MAX_PRECISION || scale < 0 || scale > precision);
+    }
+
+    /** Names the equivalent of another dialect's type, or else a type of similar spelling. */
+    private static @Nullable String suggestType(String name) {
+        return switch (name) {
+            case "string" -> "Use text.";
+            case "double" -> "Use double precision.";
+            case "tinyint" -> "Use smallint.";
+            case "long", "uinteger" -> "Use bigint.";
+            case "hugeint", "ubigint" -> "Use numeric(38).";
+            case "datetime" -> "Use timestamp.";
+            case "blob", "varbinary" -> "Use bytea.";
+            default -> Errors.suggestName("type", name, new TreeSet<>(TYPES_BY_NAME.keySet()));
+        };
     }
 
     private static DataType applyModifiers(DataType type, List<Integer> modifiers) {
