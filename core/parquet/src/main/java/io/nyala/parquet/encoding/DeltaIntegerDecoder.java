@@ -94,7 +94,11 @@ final class DeltaIntegerDecoder implements ValueDecoder {
                 startMiniblock();
             }
             int runCount = Math.min(count - index, miniblockSize - miniblockIndex);
-            if (bitWidth <= MAX_SINGLE_LOAD_WIDTH) {
+            if (bitWidth == 0) {
+                addEqualDeltas(target, index, index + runCount);
+            } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH / 2) {
+                addDeltaPairs(target, index, index + runCount);
+            } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH) {
                 addNarrowDeltas(target, index, index + runCount);
             } else {
                 addWideDeltas(target, index, index + runCount);
@@ -135,6 +139,40 @@ final class DeltaIntegerDecoder implements ValueDecoder {
             }
         }
         return low;
+    }
+
+    private void addEqualDeltas(long[] target, int from, int to) {
+        long delta = minDelta;
+        long value = lastValue;
+        for (int index = from; index < to; index++) {
+            value += delta;
+            target[index] = value;
+        }
+        lastValue = value;
+    }
+
+    /** Takes two deltas from each word. */
+    private void addDeltaPairs(long[] target, int from, int to) {
+        byte[] bytes = input.bytes;
+        int start = miniblockStart;
+        int width = bitWidth;
+        long base = minDelta;
+        long mask = (1L << width) - 1;
+        long value = lastValue;
+        int bit = miniblockIndex * width;
+        int index = from;
+        for (; index < to - 1; index += 2, bit += 2 * width) {
+            long word = LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7);
+            value += base + (word & mask);
+            target[index] = value;
+            value += base + ((word >>> width) & mask);
+            target[index + 1] = value;
+        }
+        if (index < to) {
+            value += base + ((LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
+            target[index] = value;
+        }
+        lastValue = value;
     }
 
     private void addNarrowDeltas(long[] target, int from, int to) {
