@@ -17,6 +17,7 @@ import io.nyala.metadata.access.Role;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.attempt.QueryRunner;
+import io.nyala.runtime.cache.PreparedPlans;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.setting.RoleSettings;
 import io.nyala.runtime.spool.SpoolDirectory;
@@ -52,6 +53,7 @@ public final class Coordinator implements SessionProvider {
                         engine,
                         memory,
                         new SpoolDirectory(spoolDirectory, memory.results(), spoolLimitBytes)),
+                new PreparedPlans(),
                 new QueryHistory(transport, membership),
                 memory,
                 executionConfig.queryMemoryLimitBytes());
@@ -59,6 +61,10 @@ public final class Coordinator implements SessionProvider {
 
     public QueryRunner getQueryRunner() {
         return services.runner();
+    }
+
+    public long getReusedPlanCount() {
+        return services.preparedPlans().getReuseCount();
     }
 
     public WorkerMemory getMemory() {

@@ -34,6 +34,10 @@ final class WorkerMetrics {
                 "nyala_query_cache_bytes",
                 "Cached results and partial aggregates",
                 coordinator.getQueryRunner().getCacheBytes());
+        metrics.addCounter(
+                "nyala_reused_plans",
+                "Executions of prepared queries that skipped the optimizer",
+                coordinator.getReusedPlanCount());
         metrics.addGauge("nyala_query_memory_bytes", "Memory that fragments have reserved", engine.getReservedBytes());
         metrics.addGauge(
                 "nyala_buffer_memory_bytes",

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed statement that can be bound many times. It is planned anew, with the bound values, at each execution. As in
+ * A parsed statement that can be bound many times. It is analyzed anew, with the bound values, at each execution. As in
  * PostgreSQL, its literals keep the time zone and time of its preparation, and a change of search_path prepares it again.
  */
 public final class PreparedStatement {
@@ -35,6 +35,7 @@ public final class PreparedStatement {
     private final List<DataType> declaredTypes;
     private @Nullable StatementDescription description;
     private @Nullable Preparation preparation;
+    private boolean hasBeenPlanned;
 
     private record Preparation(String searchPath, ZoneId zone, long transactionStartMicros) {}
 
@@ -68,6 +69,13 @@ public final class PreparedStatement {
             }
             return parsed;
         };
+    }
+
+    /** Returns whether the statement has been planned before. Most unnamed statements are executed only once. */
+    boolean recordPlanning() {
+        boolean isRepeated = hasBeenPlanned;
+        hasBeenPlanned = true;
+        return isRepeated;
     }
 
     long getRetainedBytes() {

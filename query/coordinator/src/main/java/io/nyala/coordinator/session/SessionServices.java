@@ -4,6 +4,7 @@ import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataService;
 import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.attempt.QueryRunner;
+import io.nyala.runtime.cache.PreparedPlans;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.storage.FileStore;
 
@@ -17,6 +18,7 @@ public record SessionServices(
         MembershipService membership,
         FileStore fileStore,
         QueryRunner runner,
+        PreparedPlans preparedPlans,
         QueryHistory history,
         WorkerMemory memory,
         long queryMemoryBytes) {}

@@ -172,7 +172,11 @@ public final class StatementContext {
     public Plan createPlan(SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns) {
         session.getTemporarySchema().checkReads(root);
         getTransaction().recordReads(this, planScope.committedSnapshot(), root);
-        return new Plan(planScope, QueryPlanner.planQuery(root, resultColumns, createPlanningContext(planScope)), root);
+        PlanningContext context = createPlanningContext(planScope);
+        PlannedQuery query = prepared != null && prepared.recordPlanning()
+                ? session.getServices().preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
+                : QueryPlanner.planQuery(root, resultColumns, context);
+        return new Plan(planScope, query, root);
     }
 
     public PlanningContext createPlanningContext(SnapshotScope planScope) {

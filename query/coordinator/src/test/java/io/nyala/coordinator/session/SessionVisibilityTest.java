@@ -173,6 +173,7 @@ class SessionVisibilityTest {
                 null,
                 null,
                 null,
+                null,
                 new QueryHistory(transport, null),
                 WorkerMemory.createQuotas(new MemoryPool(1 << 20)),
                 0);

@@ -2,6 +2,7 @@ package io.nyala.runtime.attempt;
 
 import io.nyala.execution.cache.CachedRows;
 import io.nyala.execution.cache.QueryCache;
+import io.nyala.runtime.cache.CacheAdmission;
 import io.nyala.runtime.cache.StatementCache;
 import io.nyala.runtime.history.AttemptProfile;
 import io.nyala.runtime.history.TrackedQuery;
@@ -13,28 +14,39 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** Answers a request from the query cache, or runs it and fills the cache. */
-record CachedQuery(QueryCache cache, SpoolDirectory spools, TrackedQuery query) {
+record CachedQuery(QueryCache cache, CacheAdmission admission, SpoolDirectory spools, TrackedQuery query) {
     QueryResult runQuery(QueryRequest request, Function<QueryRequest, QueryResult> runner) {
         RunOptions options = request.options();
         if (options.cacheTag() == null || request.query().scans().isEmpty() || request.isWrite()) {
             return runner.apply(request);
         }
         // With the role in the key, the speed of a query does not reveal the queries of other roles.
-        StatementCache entries = new StatementCache(
-                cache,
-                request.query(),
-                List.of(
-                        (long) query.getInfo().getRoleId(),
-                        request.context().zone().getId(),
-                        options.toString()));
+        List<Object> scope = List.of(
+                (long) query.getInfo().getRoleId(),
+                request.context().zone().getId(),
+                options.cacheTag(),
+                (long) options.maxAttemptCount(),
+                (long) options.instancesPerNode(),
+                options.isHedgingEnabled(),
+                (long) options.nodeOpeningMicros());
+        if (!admission.admitQuery(
+                CacheAdmission.computeFingerprint(request.query().plan(), scope))) {
+            return runner.apply(request);
+        }
+        StatementCache entries = new StatementCache(cache, request.query(), scope);
         Optional<CachedRows> cachedRows = entries.findResult();
         if (cachedRows.isPresent()) {
+            admission.recordHit();
             return createResult(cachedRows.get());
         }
         // With instances_per_node, instances share their hash tables, which mixes the states of different files.
         QueryResult result = runner.apply(
                 options.instancesPerNode() > 0 ? request : request.withCachedAggregates(entries.prepareAggregates()));
         try {
+            if (result.profile().nodes().stream()
+                    .anyMatch(node -> node.statistics().getCachedFileCount() > 0)) {
+                admission.recordHit();
+            }
             entries.recordResult(
                     result.rows(),
                     result.profile().nodes().stream()

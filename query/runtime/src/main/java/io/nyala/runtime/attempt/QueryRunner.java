@@ -19,6 +19,7 @@ import io.nyala.runtime.admission.LoadMeter;
 import io.nyala.runtime.admission.PermitServer;
 import io.nyala.runtime.admission.QueryCost;
 import io.nyala.runtime.admission.WorkerMemory;
+import io.nyala.runtime.cache.CacheAdmission;
 import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.worker.FragmentHost;
@@ -46,6 +47,7 @@ public final class QueryRunner {
     private final AttemptRuntime runtime;
     private final SpoolDirectory spools;
     private final QueryCache cache;
+    private final CacheAdmission cacheAdmission = new CacheAdmission();
     private final PermitServer permits;
     private final AdmittedQuery.Services admissionServices;
     private final CongestionMonitor congestion = new CongestionMonitor(MonotonicClock.SYSTEM);
@@ -95,7 +97,7 @@ public final class QueryRunner {
                 .or(() -> request.snapshot().findRole(roleId))
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
-        QueryResult result = new CachedQuery(cache, spools, query)
+        QueryResult result = new CachedQuery(cache, cacheAdmission, spools, query)
                 .runQuery(
                         request,
                         uncached -> new AdmittedQuery(admissionServices, environment, thread, query, role)

@@ -80,6 +80,24 @@ class QueryCacheTest extends CacheTestBase {
         assertThat(execute("EXPLAIN ANALYZE " + TOTALS)).contains("rows=6000");
     }
 
+    /** Uses the second worker, since the other tests expect the first to store first executions. */
+    @Test
+    void newPlansAreNotStoredWhileNothingRepeats() throws SQLException {
+        session.close();
+        session = openSession(1);
+        for (int index = 0; index < 64; index++) {
+            execute(TOTALS + " WHERE id > " + (100 + index));
+        }
+        assertThat(checkQuery(TOTALS).isCacheUsed()).isFalse();
+        appendFile();
+        assertThat(checkQuery(TOTALS).isCacheUsed()).isFalse();
+        appendFile();
+        assertThat(checkQuery(TOTALS)).isEqualTo(new Usage(0, 7, 10));
+
+        assertThat(checkQuery(STAR_JOIN).isCacheUsed()).isFalse();
+        assertThat(checkQuery(STAR_JOIN)).isEqualTo(Usage.CACHED_RESULT);
+    }
+
     @Test
     void olderSnapshotDoesNotSeeNewerEntries() throws SQLException {
         try (Connection reader = openSession(0)) {
