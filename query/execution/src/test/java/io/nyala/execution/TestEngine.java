@@ -29,7 +29,6 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
-import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -179,8 +178,8 @@ public final class TestEngine implements AutoCloseable, TableAccess {
         int rowCount = batch.rowCount();
         int[] rows = RowRanges.getRange(0, rowCount);
         for (ColumnFilter filter : filters) {
-            Vector vector = batch.getColumn(Columns.getIndex(columns, filter.column()));
-            rowCount = filter.filter().filterRows(vector, rows, rowCount, rows);
+            rowCount =
+                    rowCount == 0 ? 0 : filter.compileFilter(columns, CONTEXT).filterRows(batch, rows, rowCount, rows);
         }
         return batch.gatherRows(rows, rowCount);
     }

@@ -258,8 +258,15 @@ public sealed interface PlanNode {
     /**
      * May drop any row that key orders strictly after at least maxRank rows of its partition, and may also keep it. It
      * shrinks the input of a Window of which only the rows with a rank of at most maxRank are used.
+     *
+     * @param isDense whether rows with equal keys count once, as they do for the first groups of an aggregate. Such a filter has no partitionBy
      */
-    record RankFilter(PlanNode input, List<Column> partitionBy, SortKey key, int maxRank) implements Unary {}
+    record RankFilter(PlanNode input, List<Column> partitionBy, SortKey key, int maxRank, boolean isDense)
+            implements Unary {
+        public RankFilter(PlanNode input, List<Column> partitionBy, SortKey key, int maxRank) {
+            this(input, partitionBy, key, maxRank, false);
+        }
+    }
 
     /**
      * Emits its input, the rows of a view whose reader cannot read the view's relations. No expression from above that

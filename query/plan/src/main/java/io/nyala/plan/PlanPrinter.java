@@ -100,8 +100,8 @@ public final class PlanPrinter {
                 "Dependent " + formatWords(join.kind()) + " Join" + formatCondition(join.condition());
             case PlanNode.Window window -> formatWindow(window);
             case PlanNode.RankFilter filter ->
-                "Rank Filter " + filter.maxRank() + " by " + formatSortKeys(List.of(filter.key())) + " per"
-                        + formatColumns(filter.partitionBy());
+                (filter.isDense() ? "Dense " : "") + "Rank Filter " + filter.maxRank() + " by "
+                        + formatSortKeys(List.of(filter.key())) + " per" + formatColumns(filter.partitionBy());
             case PlanNode.SecurityBarrier barrier -> "Security Barrier " + barrier.viewName();
             case PlanNode.Sort sort -> "Sort by " + formatSortKeys(sort.keys());
             case PlanNode.TopN topN -> "Top " + topN.rowCount() + " by " + formatSortKeys(topN.keys());

@@ -5,6 +5,7 @@ import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.WireTags.NodeTag;
 import java.io.IOException;
 import java.util.List;
@@ -44,8 +45,7 @@ final class PlanReader extends ExpressionReader {
             case WINDOW ->
                 new PlanNode.Window(readNode(), readColumns(), readSortKeys(), readList(this::readWindowCall));
             case RANK_FILTER ->
-                new PlanNode.RankFilter(
-                        readNode(), readColumns(), readSortKeys().get(0), input.readUInt32());
+                createRankFilter(readNode(), readColumns(), readSortKeys().get(0), input.readUInt32());
             case SORT -> new PlanNode.Sort(readNode(), readSortKeys());
             case TOP_N -> new PlanNode.TopN(readNode(), readSortKeys(), input.readInt64());
             case LIMIT -> new PlanNode.Limit(readNode(), input.readInt64(), input.readInt64());
@@ -133,5 +133,14 @@ final class PlanReader extends ExpressionReader {
 
     private List<SortKey> readSortKeys() throws IOException {
         return readList(() -> new SortKey(readColumn(), input.readBool(), input.readBool()));
+    }
+
+    private static PlanNode createRankFilter(PlanNode source, List<Column> partitionBy, SortKey key, int rankBits) {
+        return new PlanNode.RankFilter(
+                source,
+                partitionBy,
+                key,
+                rankBits & ~WireTags.DENSE_RANK_FLAG,
+                (rankBits & WireTags.DENSE_RANK_FLAG) != 0);
     }
 }

@@ -106,7 +106,7 @@ public final class PlanTraversal {
             case DependentJoin join -> new DependentJoin(join.kind(), first, last, join.condition(), join.mark());
             case Window window -> new Window(first, window.partitionBy(), window.orderBy(), window.calls());
             case PlanNode.RankFilter filter ->
-                new PlanNode.RankFilter(first, filter.partitionBy(), filter.key(), filter.maxRank());
+                new PlanNode.RankFilter(first, filter.partitionBy(), filter.key(), filter.maxRank(), filter.isDense());
             case PlanNode.SecurityBarrier barrier -> new PlanNode.SecurityBarrier(first, barrier.viewName());
             case Sort sort -> new Sort(first, sort.keys());
             case TopN topN -> new TopN(first, topN.keys(), topN.rowCount());

@@ -135,7 +135,7 @@ final class PlanWriter extends ExpressionWriter {
                 writeHeader(NodeTag.RANK_FILTER, node);
                 writeColumns(filter.partitionBy());
                 writeSortKeys(List.of(filter.key()));
-                output.writeUInt32NoTag(filter.maxRank());
+                output.writeUInt32NoTag(filter.maxRank() | (filter.isDense() ? WireTags.DENSE_RANK_FLAG : 0));
             }
             case PlanNode.SecurityBarrier _ ->
                 throw new IllegalArgumentException("a SecurityBarrier cannot be part of a fragment");

@@ -2,6 +2,9 @@ package io.nyala.plan;
 
 /** The tags that precede encoded nodes and expressions. */
 final class WireTags {
+    /** Part of the maxRank of a RankFilter. An earlier release sees a rank so high that it keeps every row, which is valid. */
+    static final int DENSE_RANK_FLAG = 1 << 30;
+
     private WireTags() {}
 
     enum NodeTag {

@@ -60,12 +60,17 @@ public final class ByteCursor {
         }
     }
 
+    /** Returns the end of the bytes that can be read without produceBytes. */
+    int getReadableEnd() {
+        return Math.min(end, availableEnd);
+    }
+
     int readByte() {
         return bytes[skipBytes(1)] & 0xFF;
     }
 
     long readVarint() {
-        if (position < Math.min(end, availableEnd) && bytes[position] >= 0) {
+        if (position < getReadableEnd() && bytes[position] >= 0) {
             return bytes[position++];
         }
         long value = 0;

@@ -5,11 +5,15 @@ import static io.nyala.parquet.ParquetFormatException.checkFormat;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
+import java.util.Arrays;
 
 /** Values that are indexes into a dictionary. */
 public final class DictionaryIdDecoder implements ValueDecoder {
     /** Unpacking single values costs about this many times more per value than unpacking in bulk. */
     private static final int RANDOM_ACCESS_COST = 4;
+
+    /** Copying the ids between two NULLs at once costs as much as copying this many singly. */
+    private static final int MIN_COPIED_RUN_LENGTH = 12;
 
     private static final int[] NO_INDEXES = new int[0];
 
@@ -41,28 +45,20 @@ public final class DictionaryIdDecoder implements ValueDecoder {
             ids.readSelectedValues(values, count, indexes, selectedCount);
             return createVector(values);
         }
-        if (scratchIds.length < count) {
-            scratchIds = new int[count];
-        }
-        ids.readValues(scratchIds, count);
-        return createVector(ArrayGather.gatherInts(scratchIds, indexes, selectedCount));
+        return createVector(ArrayGather.gatherInts(readScratchIds(count), indexes, selectedCount));
     }
 
-    /** Returns an id for each of rowCount levels: the next one for level 1, and the dictionary's size for level 0. */
-    public int[] readNullableIds(int[] levels, int rowCount) {
-        int valueCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            valueCount += levels[row];
+    /** Returns an id for each row: the next one if its bit in valueBits is set, and otherwise the dictionary's size. */
+    public int[] readNullableIds(long[] valueBits, int valueCount, int rowCount) {
+        int[] valueIds = readScratchIds(valueCount);
+        checkIds(valueIds, valueCount);
+        int[] rowIds = new int[rowCount];
+        if (rowCount - valueCount < rowCount / MIN_COPIED_RUN_LENGTH) {
+            copyBetweenNulls(valueIds, valueBits, dictionary.size(), rowIds);
+        } else {
+            scatterIds(valueIds, valueBits, dictionary.size(), rowIds);
         }
-        int[] values = new int[rowCount];
-        ids.readValues(values, valueCount);
-        checkIds(values, valueCount);
-        int nullId = dictionary.size();
-        for (int row = rowCount - 1; row >= 0; row--) {
-            valueCount -= levels[row];
-            values[row] = nullId + ((values[valueCount] - nullId) & -levels[row]);
-        }
-        return values;
+        return rowIds;
     }
 
     public FlatVector getDictionary() {
@@ -72,6 +68,39 @@ public final class DictionaryIdDecoder implements ValueDecoder {
     @Override
     public void skipValues(int count) {
         ids.readSelectedValues(NO_INDEXES, count, NO_INDEXES, 0);
+    }
+
+    private int[] readScratchIds(int count) {
+        if (scratchIds.length < count) {
+            scratchIds = new int[count + count / 8];
+        }
+        ids.readValues(scratchIds, count);
+        return scratchIds;
+    }
+
+    private static void copyBetweenNulls(int[] valueIds, long[] valueBits, int nullId, int[] rowIds) {
+        int nullCount = 0;
+        int runStart = 0;
+        for (int firstRow = 0; firstRow < rowIds.length; firstRow += Long.SIZE) {
+            long nullBits = ~valueBits[firstRow >>> 6] & (-1L >>> -Math.min(Long.SIZE, rowIds.length - firstRow));
+            for (; nullBits != 0; nullBits &= nullBits - 1) {
+                int row = firstRow + Long.numberOfTrailingZeros(nullBits);
+                System.arraycopy(valueIds, runStart - nullCount++, rowIds, runStart, row - runStart);
+                rowIds[row] = nullId;
+                runStart = row + 1;
+            }
+        }
+        System.arraycopy(valueIds, runStart - nullCount, rowIds, runStart, rowIds.length - runStart);
+    }
+
+    private static void scatterIds(int[] valueIds, long[] valueBits, int nullId, int[] rowIds) {
+        Arrays.fill(rowIds, nullId);
+        int valueIndex = 0;
+        for (int firstRow = 0; firstRow < rowIds.length; firstRow += Long.SIZE) {
+            for (long bits = valueBits[firstRow >>> 6]; bits != 0; bits &= bits - 1) {
+                rowIds[firstRow + Long.numberOfTrailingZeros(bits)] = valueIds[valueIndex++];
+            }
+        }
     }
 
     private DictionaryVector createVector(int[] values) {

@@ -8,6 +8,9 @@ import java.util.Arrays;
 public final class HybridDecoder {
     private static final int SHORT_RUN_COUNT = 16;
 
+    /** The bits that remain of a word that is loaded at any bit offset. */
+    private static final int UNALIGNED_WORD_BITS = 56;
+
     private final ByteCursor input;
     private final int bitWidth;
     private int remainingCount;
@@ -33,20 +36,44 @@ public final class HybridDecoder {
 
     public void readValues(int[] target, int count) {
         for (int index = 0; index < count; ) {
+            if (remainingCount == 0) {
+                index = readShortRuns(target, index, count);
+            }
             int runCount = Math.min(count - index, getRunRemainder());
             if (isPacked) {
                 BitUnpacker.unpackValues(input.bytes, packedStart, bitWidth, packedIndex, runCount, target, index);
             } else if (runCount <= SHORT_RUN_COUNT && index <= count - SHORT_RUN_COUNT) {
                 // Later runs overwrite the excess. A constant length needs no branch.
-                for (int offset = 0; offset < SHORT_RUN_COUNT; offset++) {
-                    target[index + offset] = repeatedValue;
-                }
+                storeEightCopies(repeatedValue, target, index);
+                storeEightCopies(repeatedValue, target, index + 8);
             } else {
                 Arrays.fill(target, index, index + runCount, repeatedValue);
             }
             advanceInRun(runCount);
             index += runCount;
         }
+    }
+
+    /** Consumes count values, and sets bit i of bits if value i equals expected. The other bits of their words become 0. */
+    public void readMatches(int expected, long[] bits, int count) {
+        Arrays.fill(bits, 0, getMatchWordCount(count), 0);
+        for (int index = 0; index < count; ) {
+            int runCount = Math.min(count - index, getRunRemainder());
+            if (isPacked) {
+                matchPackedValues(expected, bits, index, runCount);
+            } else if (repeatedValue == expected) {
+                for (int offset = 0; offset < runCount; offset += Long.SIZE) {
+                    addBits(bits, index + offset, -1L, Math.min(Long.SIZE, runCount - offset));
+                }
+            }
+            advanceInRun(runCount);
+            index += runCount;
+        }
+    }
+
+    /** Returns the array length that readMatches needs for count values. */
+    public static int getMatchWordCount(int count) {
+        return count / Long.SIZE + 2;
     }
 
     /** Consumes count values, and unpacks only those at indexes[0..selectedCount), which must not decrease. */
@@ -102,6 +129,66 @@ public final class HybridDecoder {
             skippedCount += runCount;
         }
         return matchCount;
+    }
+
+    /** Decodes whole repeated runs of up to SHORT_RUN_COUNT values from firstIndex, and returns their end, which is below count. */
+    private int readShortRuns(int[] target, int firstIndex, int count) {
+        int runBytes = 1 + ((bitWidth + 7) >>> 3);
+        if (runBytes > Integer.BYTES) {
+            return firstIndex;
+        }
+        byte[] bytes = input.bytes;
+        int valueMask = (1 << bitWidth) - 1;
+        int lastPosition = input.getReadableEnd() - runBytes;
+        int position = input.position;
+        int index = firstIndex;
+        for (; position <= lastPosition && index < count - SHORT_RUN_COUNT; position += runBytes) {
+            int word = LittleEndian.getInt(bytes, position);
+            int runCount = (word & 0xFF) >>> 1;
+            if ((word & 1) != 0 || runCount > SHORT_RUN_COUNT) {
+                break;
+            }
+            int value = (word >>> 8) & valueMask;
+            storeEightCopies(value, target, index);
+            if (runCount > 8) {
+                storeEightCopies(value, target, index + 8);
+            }
+            index += runCount;
+        }
+        input.position = position;
+        return index;
+    }
+
+    private static void storeEightCopies(int value, int[] target, int index) {
+        for (int offset = 0; offset < 8; offset++) {
+            target[index + offset] = value;
+        }
+    }
+
+    private void matchPackedValues(int expected, long[] bits, int firstBit, int count) {
+        int valuesPerWord = UNALIGNED_WORD_BITS / bitWidth;
+        long lowestBits = ((1L << (valuesPerWord * bitWidth)) - 1) / ((1L << bitWidth) - 1);
+        for (int offset = 0; offset < count; offset += valuesPerWord) {
+            long bitOffset = (long) (packedIndex + offset) * bitWidth;
+            long word = LittleEndian.getLong(input.bytes, packedStart + (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+            long equalBits = ~(word ^ (lowestBits * expected));
+            long matches = equalBits;
+            for (int shift = 1; shift < bitWidth; shift++) {
+                matches &= equalBits >>> shift;
+            }
+            addBits(
+                    bits,
+                    firstBit + offset,
+                    bitWidth == 1 ? matches : Long.compress(matches, lowestBits),
+                    Math.min(valuesPerWord, count - offset));
+        }
+    }
+
+    /** Copies the lowest bitCount bits of word, from 1 to 64, to the clear bits from firstBit. */
+    private static void addBits(long[] bits, int firstBit, long word, int bitCount) {
+        long addedBits = word & (-1L >>> -bitCount);
+        bits[firstBit >>> 6] |= addedBits << firstBit;
+        bits[(firstBit >>> 6) + 1] = addedBits >>> 1 >>> ~firstBit;
     }
 
     private int countOnes(int firstBit, int endBit) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param entryCount the number of values, NULLs and empty lists
  * @param nullCount -1 if unknown
  * @param minimum a PLAIN lower bound in the order of the logical type, or null if there is no trustworthy one
+ * @param boundsExcludeNaN whether a chunk or page that has bounds contains no NaN
  * @param columnIndexLength 0 if there is no usable page index
  */
 public record ColumnChunk(
@@ -20,6 +21,7 @@ public record ColumnChunk(
         long nullCount,
         byte @Nullable [] minimum,
         byte @Nullable [] maximum,
+        boolean boundsExcludeNaN,
         long columnIndexPosition,
         int columnIndexLength,
         long offsetIndexPosition,

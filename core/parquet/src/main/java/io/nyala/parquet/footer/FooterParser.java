@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
@@ -29,9 +30,14 @@ public final class FooterParser {
     private static final int MAX_BOUND_BYTES = 128;
     private static final Interner<FileSchema> SCHEMAS = Interner.newWeakInterner();
 
+    /** Nyala, and DuckDB from 1.3 to 2.0, write no bounds for values that include NaN. The format lets writers skip NaN instead. */
+    private static final Pattern WRITERS_WITHOUT_NAN_BOUNDS =
+            Pattern.compile("nyala version |DuckDB version v(1\\.[3-9]|2\\.0)\\.");
+
     private final FileMetaData metadata;
     private final FileSchema schema;
     private final long dataEnd;
+    private final boolean boundsExcludeNaN;
     private final boolean usesBloomFilters;
 
     /** Whether each chunk's column has signed integers or floats, for which the deprecated bounds are right. */
@@ -41,6 +47,8 @@ public final class FooterParser {
         this.usesBloomFilters = usesBloomFilters;
         this.metadata = metadata;
         this.dataEnd = dataEnd;
+        boundsExcludeNaN = metadata.isSetCreated_by()
+                && WRITERS_WITHOUT_NAN_BOUNDS.matcher(metadata.getCreated_by()).lookingAt();
         schema = SCHEMAS.intern(SchemaParser.parseSchema(metadata.getSchema(), readKeyValues(metadata)));
         hasSignedOrder = new boolean[schema.chunkCount()];
         for (FileColumn column : schema.columns()) {
@@ -155,6 +163,7 @@ public final class FooterParser {
                 hasBounds || hasOldBounds
                         ? limitBound(hasBounds ? statistics.getMax_value() : statistics.getMax())
                         : null,
+                boundsExcludeNaN,
                 chunk.getColumn_index_offset(),
                 hasIndex ? chunk.getColumn_index_length() : 0,
                 chunk.getOffset_index_offset(),

@@ -1,6 +1,7 @@
 package io.nyala.parquet.read;
 
 import io.nyala.parquet.encoding.DictionaryIdDecoder;
+import io.nyala.parquet.encoding.HybridDecoder;
 import io.nyala.parquet.read.PageReader.DataPage;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
@@ -16,8 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class NullMerger {
     private final DataType type;
-    private int[] levels = new int[0];
+
+    /** One bit per row, which is set unless the row is NULL. */
+    private long[] valueBits = new long[0];
+
+    /** The number of values before each word of valueBits. */
+    private int[] wordRanks = new int[0];
+
     private int[] valueIndexes = new int[0];
+    private int[] nullIndexes = new int[0];
     private @Nullable FlatVector plainDictionary;
     private @Nullable FlatVector nullableDictionary;
 
@@ -26,39 +34,28 @@ final class NullMerger {
     }
 
     Vector readNullableValues(DataPage page, int valueLevel, int rowCount, int[] selectedRows, int selectedCount) {
-        if (levels.length < rowCount) {
-            levels = new int[rowCount];
-            valueIndexes = new int[rowCount];
-        }
-        page.definitionLevels().readValues(levels, rowCount);
-        if (valueLevel > 1) {
-            reduceLevels(levels, valueLevel, rowCount);
-        }
-        if (selectedCount == rowCount
-                && page.values() instanceof DictionaryIdDecoder decoder
-                && decoder.getDictionary().size() > 0) {
-            return new DictionaryVector(
+        int valueCount = readLevels(page, valueLevel, rowCount);
+        if (page.values() instanceof DictionaryIdDecoder decoder
+                && decoder.getDictionary().size() > 0
+                && selectedCount > rowCount / 2) {
+            DictionaryVector allRows = new DictionaryVector(
                     getNullableDictionary(decoder.getDictionary()),
-                    decoder.readNullableIds(levels, rowCount),
+                    decoder.readNullableIds(valueBits, valueCount, rowCount),
                     rowCount);
+            return selectedCount == rowCount ? allRows : allRows.gatherRows(selectedRows, selectedCount);
         }
-        int valueCount = computeValueIndexes(levels, valueIndexes, rowCount);
         if (valueCount == 0) {
             return ConstantVector.of(type, null, selectedCount);
         }
-        if (selectedCount < rowCount) {
-            compactRows(levels, valueIndexes, selectedRows, selectedCount);
-        }
+        int nullCount = computeValueIndexes(selectedRows, selectedCount, valueCount);
         Vector values = page.values().readSelectedValues(valueCount, valueIndexes, selectedCount);
         if (values instanceof DictionaryVector(FlatVector dictionary, int[] ids, int size)) {
-            int nullId = dictionary.size();
-            int[] rowLevels = levels;
-            for (int row = 0; row < size; row++) {
-                ids[row] = nullId + ((ids[row] - nullId) & -rowLevels[row]);
+            for (int index = 0; index < nullCount; index++) {
+                ids[nullIndexes[index]] = dictionary.size();
             }
             return new DictionaryVector(getNullableDictionary(dictionary), ids, size);
         }
-        return ((FlatVector) values).withNulls(createNulls(levels, selectedCount));
+        return nullCount == 0 ? values : ((FlatVector) values).withNulls(createNulls(nullCount, selectedCount));
     }
 
     /** Gives values without NULLs the dictionary of earlier batches, so that work cached by its identity stays valid. */
@@ -68,41 +65,45 @@ final class NullMerger {
                 : values;
     }
 
-    /** A field of a struct is NULL at every level below valueLevel. Those become 0, and valueLevel becomes 1. */
-    private static void reduceLevels(int[] levels, int valueLevel, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            levels[row] = ((levels[row] ^ valueLevel) - 1) >>> 31;
+    /** Fills valueBits and wordRanks, and returns the number of values. A row with a level below valueLevel is NULL. */
+    private int readLevels(DataPage page, int valueLevel, int rowCount) {
+        int wordCount = HybridDecoder.getMatchWordCount(rowCount);
+        if (valueBits.length < wordCount) {
+            valueBits = new long[wordCount];
+            wordRanks = new int[wordCount];
         }
-    }
-
-    /** Returns the number of non-NULL values. */
-    private static int computeValueIndexes(int[] levels, int[] valueIndexes, int rowCount) {
+        page.definitionLevels().readMatches(valueLevel, valueBits, rowCount);
         int valueCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            valueIndexes[row] = valueCount;
-            valueCount += levels[row];
-        }
-        for (int row = rowCount - 1; row >= 0 && levels[row] == 0; row--) {
-            valueIndexes[row] = valueCount - 1;
+        for (int index = 0; index < wordCount; index++) {
+            wordRanks[index] = valueCount;
+            valueCount += Long.bitCount(valueBits[index]);
         }
         return valueCount;
     }
 
-    private static void compactRows(int[] levels, int[] valueIndexes, int[] selectedRows, int selectedCount) {
-        for (int index = 0; index < selectedCount; index++) {
-            levels[index] = levels[selectedRows[index]];
-            valueIndexes[index] = valueIndexes[selectedRows[index]];
+    /** Fills valueIndexes for each selected row, and nullIndexes with the indexes of those that are NULL. Returns their count. */
+    private int computeValueIndexes(int[] selectedRows, int selectedCount, int valueCount) {
+        if (valueIndexes.length < selectedCount) {
+            valueIndexes = new int[selectedCount];
+            nullIndexes = new int[selectedCount];
         }
+        int nullCount = 0;
+        for (int index = 0; index < selectedCount; index++) {
+            int row = selectedRows[index];
+            long word = valueBits[row >>> 6];
+            valueIndexes[index] = Math.min(valueCount - 1, wordRanks[row >>> 6] + Long.bitCount(word & ~(-1L << row)));
+            nullIndexes[nullCount] = index;
+            nullCount += (int) (~word >>> row) & 1;
+        }
+        return nullCount;
     }
 
-    private static boolean @Nullable [] createNulls(int[] levels, int rowCount) {
-        boolean[] nulls = new boolean[rowCount];
-        int minLevel = 1;
-        for (int row = 0; row < rowCount; row++) {
-            nulls[row] = levels[row] == 0;
-            minLevel &= levels[row];
+    private boolean[] createNulls(int nullCount, int selectedCount) {
+        boolean[] nulls = new boolean[selectedCount];
+        for (int index = 0; index < nullCount; index++) {
+            nulls[nullIndexes[index]] = true;
         }
-        return minLevel == 0 ? nulls : null;
+        return nulls;
     }
 
     /** Returns dictionary with a NULL entry appended: the same instance for as long as dictionary stays the same. */

@@ -33,6 +33,20 @@ final class SnappyDecoder {
 
     private static final int MAX_COPY_LENGTH = 64;
 
+    /** By the length of a pattern: the factor that repeats it over a word, and its least multiple that spans a word. */
+    private static final long[] PATTERN_MULTIPLIERS = {
+        0,
+        0x0101010101010101L,
+        0x0001000100010001L,
+        0x0001000001000001L,
+        0x0100000001L,
+        0x010000000001L,
+        0x01000000000001L,
+        0x0100000000000001L
+    };
+
+    private static final int[] PATTERN_OFFSETS = {0, 8, 8, 9, 8, 10, 12, 14};
+
     private final boolean isText;
     private final byte[] input;
     private final int inputEnd;
@@ -164,12 +178,12 @@ final class SnappyDecoder {
                 }
                 long firstWord = LittleEndian.getLong(target, to - offset);
                 if (offset < Math.min(length, 8)) {
-                    if (offset != Integer.BYTES) {
+                    if (offset == 0) {
                         break;
                     }
-                    // A run of one 32-bit value.
-                    firstWord = (firstWord << Integer.SIZE) | (firstWord & 0xFFFF_FFFFL);
-                    offset = Long.BYTES;
+                    // The copy repeats a short pattern. Later words are read from a multiple of its length back.
+                    firstWord = (firstWord & ~(-1L << (offset << 3))) * PATTERN_MULTIPLIERS[offset];
+                    offset = PATTERN_OFFSETS[offset];
                 }
                 LittleEndian.putLong(target, to, firstWord);
                 if (length > 8) {

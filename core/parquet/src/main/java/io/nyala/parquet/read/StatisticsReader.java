@@ -53,7 +53,7 @@ final class StatisticsReader {
         if (chunk.nullCount() == rowCount && chunk.minimum() == null) {
             return ValueBounds.ONLY_NULL;
         }
-        return createBounds(chunk.minimum(), chunk.maximum(), chunk.nullCount());
+        return createBounds(chunk, chunk.minimum(), chunk.maximum(), chunk.nullCount());
     }
 
     /** Returns an empty list if the chunk has no consistent page index. */
@@ -72,10 +72,11 @@ final class StatisticsReader {
         ColumnIndex index = new ColumnIndex();
         ThriftReader.parseStructure(
                 index, window.getBytes(), window.getIndex(chunk.columnIndexPosition()), chunk.columnIndexLength());
-        return combineIndexes(index, offsets.getPage_locations(), rowCount);
+        return combineIndexes(chunk, index, offsets.getPage_locations(), rowCount);
     }
 
-    private List<ValueBounds.OfPage> combineIndexes(ColumnIndex index, List<PageLocation> locations, int rowCount) {
+    private List<ValueBounds.OfPage> combineIndexes(
+            ColumnChunk chunk, ColumnIndex index, List<PageLocation> locations, int rowCount) {
         int pageCount = locations.size();
         if (index.getNull_pagesSize() != pageCount
                 || index.getMin_valuesSize() != pageCount
@@ -98,6 +99,7 @@ final class StatisticsReader {
                 bounds = nullCount == endRow - firstRow ? ValueBounds.ONLY_NULL : ValueBounds.UNKNOWN;
             } else {
                 bounds = createBounds(
+                        chunk,
                         copyBytes(index.getMin_values().get(page)),
                         copyBytes(index.getMax_values().get(page)),
                         nullCount);
@@ -107,15 +109,16 @@ final class StatisticsReader {
         return pages;
     }
 
-    private ValueBounds createBounds(byte @Nullable [] minimumBytes, byte @Nullable [] maximumBytes, long nullCount) {
+    private ValueBounds createBounds(
+            ColumnChunk chunk, byte @Nullable [] minimumBytes, byte @Nullable [] maximumBytes, long nullCount) {
         Object minimum = decodeBound(minimumBytes);
         Object maximum = decodeBound(maximumBytes);
         if (minimum == null || maximum == null || Values.compareValues(minimum, maximum) > 0 || isReordered(minimum)) {
             return new ValueBounds(null, null, nullCount != 0, true);
         }
-        // Float bounds leave out NaN, which SQL orders above every number.
+        // Float bounds may leave out NaN, which SQL orders above every number.
         boolean isFloat = column.scalar().type().kind().isFloatingPoint();
-        return new ValueBounds(minimum, isFloat ? null : maximum, nullCount != 0, true);
+        return new ValueBounds(minimum, isFloat && !chunk.boundsExcludeNaN() ? null : maximum, nullCount != 0, true);
     }
 
     /** Rebasing timestamps from the hybrid calendar does not keep their order where the offsets or leap days differ. */

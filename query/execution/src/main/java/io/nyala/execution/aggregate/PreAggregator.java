@@ -29,6 +29,9 @@ final class PreAggregator implements AutoCloseable {
 
     private static final long RETRY_INTERVAL_ROW_COUNT = 4 << 20;
 
+    private static final long MIN_COLLECTED_BYTES = 1 << 20;
+    private static final long COLLECTED_BYTES_PER_GROUP = 32 * 1024;
+
     private enum Mode {
         GROWING_TABLE,
         /** Grows to the maximum size, which reveals keys that recur in a long cycle. */
@@ -44,6 +47,7 @@ final class PreAggregator implements AutoCloseable {
     private long rowCountUntilRetry;
     private @Nullable GroupAggregator aggregator;
     private long aggregatedRowCount;
+    private @Nullable CycleDetector cycleDetector;
     // The size of the table and of its input at the last sample. Each sample has twice the groups of the previous one.
     private int sampledGroupCount;
     private long sampledRowCount;
@@ -59,7 +63,9 @@ final class PreAggregator implements AutoCloseable {
     boolean tryAddInput(Batch batch) {
         rowCountUntilRetry -= batch.rowCount();
         if (aggregator == null) {
-            mode = mode != Mode.GROWING_TABLE && rowCountUntilRetry < 0 ? Mode.LARGE_TABLE : mode;
+            mode = mode != Mode.GROWING_TABLE && (rowCountUntilRetry < 0 || detectCycle(batch))
+                    ? Mode.LARGE_TABLE
+                    : mode;
             if (mode == Mode.BYPASS) {
                 return false;
             }
@@ -78,7 +84,8 @@ final class PreAggregator implements AutoCloseable {
         }
         int groupCount = aggregator.getGroupCount();
         int maxGroupCount = mode == Mode.SMALL_TABLES ? SMALL_TABLE_CAPACITY - Batch.TARGET_ROW_COUNT : MAX_GROUP_COUNT;
-        if (groupCount >= maxGroupCount || aggregator.getRetainedBytes() >= getMaxRetainedBytes()) {
+        if (groupCount >= maxGroupCount
+                || aggregator.getRetainedBytes() >= Math.min(getMaxRetainedBytes(), getUsefulBytes(groupCount))) {
             if (!isEffective((double) groupCount / aggregatedRowCount)) {
                 enterMode(Mode.BYPASS);
             }
@@ -124,6 +131,12 @@ final class PreAggregator implements AutoCloseable {
         return table;
     }
 
+    /** Returns whether batch shows that the keys recur in a cycle that fits a large table. */
+    private boolean detectCycle(Batch batch) {
+        cycleDetector = RETRY_INTERVAL_ROW_COUNT - rowCountUntilRetry > MAX_GROUP_COUNT ? null : cycleDetector;
+        return mode == Mode.BYPASS && cycleDetector != null && cycleDetector.addBatch(batch);
+    }
+
     private boolean shouldGrow(int groupCount) {
         if (layout.readsStates() && !layout.emitsStates()) {
             // Earlier steps have combined what they could, and a table of this size is partitioned in the end anyway.
@@ -142,6 +155,8 @@ final class PreAggregator implements AutoCloseable {
     }
 
     private void enterMode(Mode newMode) {
+        cycleDetector =
+                mode == Mode.GROWING_TABLE && !layout.readsStates() ? new CycleDetector(layout.getKeyCount()) : null;
         mode = newMode;
         rowCountUntilRetry = RETRY_INTERVAL_ROW_COUNT;
         if (newMode == Mode.BYPASS) {
@@ -153,5 +168,12 @@ final class PreAggregator implements AutoCloseable {
         return context.memory().isUnderPressure()
                 ? context.getBufferBytes()
                 : Math.min(maxRetainedBytes, context.spillSpace().getThresholdBytes());
+    }
+
+    /** Collected rows do not shrink, so they leave while they are in the cache, once each state is long enough. */
+    private long getUsefulBytes(int groupCount) {
+        return layout.retainsRows()
+                ? Math.max(MIN_COLLECTED_BYTES, groupCount * COLLECTED_BYTES_PER_GROUP)
+                : Long.MAX_VALUE;
     }
 }

@@ -75,11 +75,7 @@ public final class Batches {
 
     /** Returns the flat vector that holds the values of vector. */
     public static FlatVector getValues(Vector vector) {
-        return switch (vector) {
-            case FlatVector flat -> flat;
-            case DictionaryVector dictionary -> dictionary.dictionary();
-            case ConstantVector constant -> constant.value();
-        };
+        return Vectors.getEntries(vector);
     }
 
     /** Returns, for each row of vector, its index in getValues(vector). The caller must not modify the array. */
@@ -116,13 +112,14 @@ public final class Batches {
 
     /** Writes the rows at which the boolean vector is true to selectedRows, and returns their count. */
     public static int selectTrueRows(Vector vector, int rowCount, int[] selectedRows) {
-        LongVector flags = (LongVector) vector.toFlat();
+        LongVector flags = (LongVector) getValues(vector);
+        int[] indexes = getValueIndexes(vector);
         long[] values = flags.values();
         boolean[] nulls = flags.nulls();
         int selectedCount = 0;
         for (int row = 0; row < rowCount; row++) {
             selectedRows[selectedCount] = row;
-            selectedCount += nulls != null && nulls[row] ? 0 : (int) values[row];
+            selectedCount += nulls != null && nulls[indexes[row]] ? 0 : (int) values[indexes[row]];
         }
         return selectedCount;
     }

@@ -34,6 +34,8 @@ public record AggregateCache(QueryCache cache, Map<Integer, ByteString> keysBySc
             case PlanNode.TableScan scan when !scan.isReplicated() -> scan;
             case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _, PlanNode.Unnest _ ->
                 findRowWiseSource(node.getInputs().getFirst());
+            // StreamingCompiler omits it below a cached aggregate.
+            case PlanNode.RankFilter filter when filter.isDense() -> findRowWiseSource(filter.input());
             case PlanNode.Join join when ROW_WISE_JOINS.contains(join.kind()) -> findRowWiseSource(join.left());
             default -> null;
         };

@@ -3,6 +3,9 @@ package io.nyala.execution.compile;
 import io.nyala.execution.filter.FilterProvider;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.vector.type.PhysicalType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -17,7 +20,12 @@ import java.util.Set;
  * @param keepsOrder whether a user would notice if generated rows, such as a series, were reordered
  */
 record InputRequirements(Set<Column> columns, List<PendingFilter> filters, boolean keepsOrder) {
-    record PendingFilter(Column column, FilterProvider filter) {}
+    /** @param value what filter tests: column, or directly above a table scan also an expression of column */
+    record PendingFilter(Column column, Expression value, FilterProvider filter) {
+        PendingFilter(Column column, FilterProvider filter) {
+            this(column, column, filter);
+        }
+    }
 
     static InputRequirements of(Collection<Column> columns, boolean keepsOrder) {
         return new InputRequirements(new HashSet<>(columns), List.of(), keepsOrder);
@@ -39,9 +47,33 @@ record InputRequirements(Set<Column> columns, List<PendingFilter> filters, boole
         for (PendingFilter filter : filters) {
             int index = outputs.indexOf(filter.column());
             if (index >= 0 && sources.get(index) instanceof Column source) {
-                translatedFilters.add(new PendingFilter(source, filter.filter()));
+                translatedFilters.add(
+                        source.equals(filter.column()) ? filter : new PendingFilter(source, filter.filter()));
             }
         }
         return translatedFilters;
+    }
+
+    /**
+     * Like translateFilters, for a projection of a table scan. It also keeps the filters on functions from one 64-bit column to
+     * another, such as the date of a timestamp, which are cheap enough to evaluate twice.
+     */
+    List<PendingFilter> translateScanFilters(List<Column> outputs, List<Expression> sources) {
+        List<PendingFilter> translatedFilters = translateFilters(outputs, sources);
+        for (PendingFilter filter : filters) {
+            int index = outputs.indexOf(filter.column());
+            if (index < 0 || sources.get(index) instanceof Column || FunctionRegistry.isVolatile(sources.get(index))) {
+                continue;
+            }
+            List<Column> arguments = List.copyOf(Expressions.getColumns(sources.get(index)));
+            if (arguments.size() == 1 && isLong(arguments.getFirst()) && isLong(filter.column())) {
+                translatedFilters.add(new PendingFilter(arguments.getFirst(), sources.get(index), filter.filter()));
+            }
+        }
+        return translatedFilters;
+    }
+
+    private static boolean isLong(Column column) {
+        return column.type().getPhysicalType() == PhysicalType.LONG;
     }
 }

@@ -43,6 +43,11 @@ final class JoinCompiler {
                 probeFilters.add(new InputRequirements.PendingFilter(key.left(), build.getKeyFilter(index)));
             }
         }
+        if (buildInput != null) {
+            build.getInequalityFilters()
+                    .forEach(filter ->
+                            probeFilters.add(new InputRequirements.PendingFilter(filter.getProbeColumn(), filter)));
+        }
         RowStream probe = compiler.compileNode(node.left(), inputDemand.withFilters(probeFilters));
         if (buildInput != null) {
             build.scheduleBuild(buildInput.pipelines());

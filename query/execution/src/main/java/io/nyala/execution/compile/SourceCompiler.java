@@ -53,7 +53,7 @@ final class SourceCompiler {
         return openFilteredStream(compiler, compiler.createContext(node), node.outputs(), demand, filters -> {
             List<Expression> hints = new ArrayList<>(Expressions.splitConjuncts(node.filterHint()));
             for (ColumnFilter filter : filters) {
-                hints.addAll(Expressions.splitConjuncts(filter.filter().getCondition(filter.column())));
+                hints.addAll(Expressions.splitConjuncts(filter.getCondition()));
             }
             return VirtualTableSource.createFactory(new PlanNode.VirtualScan(
                     node.table(), node.outputs(), node.columnIndexes(), Expressions.combineConjuncts(hints)));
@@ -77,7 +77,7 @@ final class SourceCompiler {
             for (InputRequirements.PendingFilter pending : pendingFilters) {
                 RuntimeFilter filter = pending.filter().getFilter();
                 if (filter != null) {
-                    filters.add(new ColumnFilter(pending.column(), filter));
+                    filters.add(new ColumnFilter(pending.value(), filter));
                 }
             }
             return sourceCreator.apply(filters);

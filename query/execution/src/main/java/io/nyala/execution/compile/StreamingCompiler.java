@@ -11,6 +11,7 @@ import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
+import io.nyala.execution.sort.DenseRankThreshold;
 import io.nyala.execution.sort.RankFilterOperator;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.evaluator.ExpressionCompiler;
@@ -43,7 +44,10 @@ final class StreamingCompiler {
                 expressions.add(node.expressions().get(index));
             }
         }
-        InputRequirements inputDemand = demand.withFilters(demand.translateFilters(outputs, expressions));
+        InputRequirements inputDemand = demand.withFilters(
+                node.input() instanceof PlanNode.TableScan
+                        ? demand.translateScanFilters(outputs, expressions)
+                        : demand.translateFilters(outputs, expressions));
         return compileProjection(compiler, node, node.input(), outputs, expressions, inputDemand);
     }
 
@@ -75,6 +79,9 @@ final class StreamingCompiler {
     }
 
     static RowStream compileRankFilter(PipelineCompiler compiler, PlanNode.RankFilter node, InputRequirements demand) {
+        if (node.isDense()) {
+            return compileDenseRankFilter(compiler, node, demand);
+        }
         InputRequirements inputDemand = InputRequirements.of(demand.columns(), false)
                 .addColumns(node.partitionBy())
                 .addColumns(List.of(node.key().column()));
@@ -115,6 +122,22 @@ final class StreamingCompiler {
             }
         }
         return new RowStream(pipelines, outputs, isGenerated);
+    }
+
+    /** The scan drops the rows. States that are cached must cover all rows of their files. */
+    private static RowStream compileDenseRankFilter(
+            PipelineCompiler compiler, PlanNode.RankFilter node, InputRequirements demand) {
+        Column key = node.key().column();
+        DenseRankThreshold threshold = new DenseRankThreshold(node.key(), node.maxRank());
+        InputRequirements inputDemand = demand.addColumns(List.of(key))
+                .withFilters(
+                        compiler.cachedAggregatesByScanId.isEmpty()
+                                ? List.of(new InputRequirements.PendingFilter(key, threshold))
+                                : List.of());
+        RowStream input = compiler.compileNode(node.input(), inputDemand);
+        int keyIndex = Columns.getIndex(input.columns(), key);
+        return input.addOperator(
+                () -> threshold.createSampler(keyIndex), compiler.getStatistics(node), input.columns());
     }
 
     /** Compiles expressions over source as one operator of node. If source is a Filter, it joins that operator. */

@@ -14,6 +14,11 @@ public interface GroupTable {
     }
 
     static GroupTable create(List<DataType> keyTypes, ArrayPolicy arrayPolicy, MemoryReservation reservation) {
+        return new LongRunGroupCache(createRowTable(keyTypes, arrayPolicy, reservation));
+    }
+
+    private static GroupTable createRowTable(
+            List<DataType> keyTypes, ArrayPolicy arrayPolicy, MemoryReservation reservation) {
         if (keyTypes.size() == 1) {
             boolean isLong = keyTypes.getFirst().getPhysicalType() == PhysicalType.LONG;
             return new DictionaryGroupCache(

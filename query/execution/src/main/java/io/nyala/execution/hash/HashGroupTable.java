@@ -15,7 +15,7 @@ import java.util.List;
  * The GroupTable of any keys, which are stored by column. A batch is first matched by its 64-bit hashes alone. The keys
  * are then compared one column at a time, and the rare rows that differ try again with their hash plus one.
  */
-final class HashGroupTable implements GroupTable {
+final class HashGroupTable implements OrderedGroupTable {
     private static final long MAX_EXPECTED_STRING_BYTES = 8 << 20;
 
     private final List<DataType> keyTypes;
@@ -69,8 +69,8 @@ final class HashGroupTable implements GroupTable {
                 .columns();
     }
 
-    /** Adds keys that differ from each other and from every group, and numbers them in row order. */
-    void addDistinctKeys(Vector[] keys, int rowCount) {
+    @Override
+    public void addDistinctKeys(Vector[] keys, int rowCount) {
         prepareRows(keys, rowCount);
         for (int row = 0; row < rowCount; row++) {
             int group = groups.count;

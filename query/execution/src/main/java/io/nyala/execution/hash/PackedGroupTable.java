@@ -3,27 +3,45 @@ package io.nyala.execution.hash;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.Batch;
+import io.nyala.vector.DictionaryVector;
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The GroupTable of several keys, packed into one integer with the first key in the highest bits. Integers take the
- * bits of their range, and other values are interned. The groups are packed again when a field overflows, and move to
+ * bits of their range. Other values are interned, and so are few integers of a wide range, such as hours in microseconds,
+ * which then take the highest bits. The groups are packed again when a field overflows, and move to
  * a HashGroupTable when the fields exceed one word or a column has too many values to intern.
  */
-final class PackedGroupTable implements GroupTable {
+final class PackedGroupTable implements OrderedGroupTable {
     private static final int MAX_BIT_COUNT = 62;
 
+    /** A dictionary of integers is interned if their range is this many times its size. */
+    private static final int MIN_INTERNED_RANGE_PER_ENTRY = 1024;
+
     private final List<DataType> keyTypes;
+    private final boolean mayInternIntegers;
+
+    /** The columns from the highest bits to the lowest. */
+    private final int[] fieldOrder;
+
     private final ArrayPolicy arrayPolicy;
     private final MemoryReservation reservation;
     private final @Nullable KeyInterner[] interners;
     private final LongRange[] ranges;
+
+    /** For each column, the last dictionary whose values ranges includes. */
+    private final @Nullable FlatVector[] measuredValues;
+
     private KeyField[] fields;
     private MemoryReservation packedReservation;
     private LongGroupTable packedTable;
@@ -31,15 +49,30 @@ final class PackedGroupTable implements GroupTable {
     private int expectedGroupCount;
 
     /** Replaces packedTable once it is set. */
-    private @Nullable HashGroupTable generalTable;
+    private @Nullable OrderedGroupTable successor;
 
     PackedGroupTable(List<DataType> keyTypes, ArrayPolicy arrayPolicy, MemoryReservation reservation) {
+        this(keyTypes, arrayPolicy, reservation, _ -> false, true);
+    }
+
+    private PackedGroupTable(
+            List<DataType> keyTypes,
+            ArrayPolicy arrayPolicy,
+            MemoryReservation reservation,
+            IntPredicate isInternedInteger,
+            boolean mayInternIntegers) {
+        this.mayInternIntegers = mayInternIntegers;
+        fieldOrder = RowRanges.getRange(0, keyTypes.size());
+        IntArrays.stableSort(
+                fieldOrder,
+                (left, right) -> Boolean.compare(isInternedInteger.test(right), isInternedInteger.test(left)));
+        measuredValues = new FlatVector[keyTypes.size()];
         this.arrayPolicy = arrayPolicy;
         this.keyTypes = keyTypes;
         this.reservation = reservation;
         interners = new KeyInterner[keyTypes.size()];
         for (int column = 0; column < interners.length; column++) {
-            if (keyTypes.get(column).getPhysicalType() != PhysicalType.LONG) {
+            if (keyTypes.get(column).getPhysicalType() != PhysicalType.LONG || isInternedInteger.test(column)) {
                 interners[column] = new KeyInterner(keyTypes.get(column), reservation.createChild());
             }
         }
@@ -61,15 +94,32 @@ final class PackedGroupTable implements GroupTable {
 
     @Override
     public void assignGroups(Vector[] keys, int rowCount, int[] groupIds) {
-        if (generalTable == null) {
-            Vector[] integerKeys = expectsManyValues(keys) ? null : convertToIntegers(keys, rowCount);
-            if (integerKeys != null && tryFitFields(integerKeys, rowCount)) {
-                assignPackedGroups(integerKeys, rowCount, groupIds);
-                return;
-            }
-            generalTable = createGeneralTable();
+        OrderedGroupTable table = tryAssignPackedGroups(keys, rowCount, groupIds);
+        if (table != null) {
+            table.assignGroups(keys, rowCount, groupIds);
         }
-        generalTable.assignGroups(keys, rowCount, groupIds);
+    }
+
+    @Override
+    public void addDistinctKeys(Vector[] keys, int rowCount) {
+        OrderedGroupTable table = tryAssignPackedGroups(keys, rowCount, new int[rowCount]);
+        if (table != null) {
+            table.addDistinctKeys(keys, rowCount);
+        }
+    }
+
+    /** Returns null if it has assigned the groups, and otherwise the table that must. New groups are numbered in row order. */
+    private @Nullable OrderedGroupTable tryAssignPackedGroups(Vector[] keys, int rowCount, int[] groupIds) {
+        if (successor == null) {
+            Vector[] integerKeys = expectsManyValues(keys) ? null : convertToIntegers(keys, rowCount);
+            int sparseColumn = integerKeys == null ? -1 : extendRanges(integerKeys);
+            if (integerKeys != null && sparseColumn < 0 && tryFitFields(integerKeys, rowCount)) {
+                assignPackedGroups(integerKeys, rowCount, groupIds);
+                return null;
+            }
+            successor = createSuccessor(sparseColumn);
+        }
+        return successor;
     }
 
     @Override
@@ -79,18 +129,18 @@ final class PackedGroupTable implements GroupTable {
 
     @Override
     public boolean hasDenseKeys() {
-        return generalTable == null && packedTable.hasDenseKeys();
+        return successor == null && packedTable.hasDenseKeys();
     }
 
     @Override
     public int getGroupCount() {
-        return (generalTable == null ? packedTable : generalTable).getGroupCount();
+        return (successor == null ? packedTable : successor).getGroupCount();
     }
 
     @Override
     public Vector[] getKeys(int firstGroup, int groupCount) {
-        if (generalTable != null) {
-            return generalTable.getKeys(firstGroup, groupCount);
+        if (successor != null) {
+            return successor.getKeys(firstGroup, groupCount);
         }
         Vector[] keys = unpackKeys(packedTable, fields, firstGroup, groupCount);
         for (int column = 0; column < keys.length; column++) {
@@ -113,7 +163,7 @@ final class PackedGroupTable implements GroupTable {
         return false;
     }
 
-    /** Returns null if a column cannot be interned. No result has a dictionary that is much larger than rowCount. */
+    /** Returns null if a column cannot be interned. */
     private Vector @Nullable [] convertToIntegers(Vector[] keys, int rowCount) {
         Vector[] integerKeys = new Vector[keys.length];
         for (int column = 0; column < keys.length; column++) {
@@ -122,19 +172,44 @@ final class PackedGroupTable implements GroupTable {
             if (key == null) {
                 return null;
             }
-            integerKeys[column] = Batches.getValues(key).size() > rowCount / 2 ? key.toFlat() : key;
+            integerKeys[column] = keepsDictionary(column, Batches.getValues(key), rowCount) ? key : key.toFlat();
         }
         return integerKeys;
     }
 
-    /** Widens the fields so that they hold integerKeys, or returns false if they would exceed MAX_BIT_COUNT. */
+    /** The range of a dictionary is computed once, but its NULL entries are replaced for each batch. */
+    private boolean keepsDictionary(int column, FlatVector values, int rowCount) {
+        return values.nulls() == null
+                ? values == measuredValues[column] || values.size() <= 2L * rowCount
+                : values.size() <= rowCount / 2;
+    }
+
+    /** Adds integerKeys to ranges. Returns a column of integers that should be interned, or -1. */
+    private int extendRanges(Vector[] integerKeys) {
+        for (int column = 0; column < ranges.length; column++) {
+            LongVector values = (LongVector) Batches.getValues(integerKeys[column]);
+            if (values != measuredValues[column]) {
+                boolean isDictionary = integerKeys[column] instanceof DictionaryVector;
+                measuredValues[column] = isDictionary ? values : null;
+                ranges[column] = ranges[column].union(LongRange.of(values, values.size()));
+                if (mayInternIntegers
+                        && isDictionary
+                        && interners[column] == null
+                        && ranges[column].getSize() / MIN_INTERNED_RANGE_PER_ENTRY > values.size()) {
+                    return column;
+                }
+            }
+        }
+        return -1;
+    }
+
+    /** Widens the fields so that they hold ranges and the NULLs of integerKeys, or returns false if they would exceed MAX_BIT_COUNT. */
     private boolean tryFitFields(Vector[] integerKeys, int rowCount) {
         KeyField[] newFields = fields.clone();
         int bitCount = 0;
         for (int column = 0; column < fields.length; column++) {
             LongVector values = (LongVector) Batches.getValues(integerKeys[column]);
             KeyField field = fields[column];
-            ranges[column] = ranges[column].union(LongRange.of(values, values.size()));
             if (!field.covers(ranges[column], values.nulls() != null)) {
                 // A large table gains a bit each time, which bounds how often it is packed again.
                 int minBitCount = field.bitCount() + (getGroupCount() > rowCount ? 1 : 0);
@@ -159,7 +234,7 @@ final class PackedGroupTable implements GroupTable {
         Arrays.fill(packedKeys, 0, rowCount, 0);
         long minimum = 0;
         long maximum = 0;
-        for (int column = 0; column < fields.length; column++) {
+        for (int column : fieldOrder) {
             KeyField field = fields[column];
             field.appendCodes(integerKeys[column], rowCount, packedKeys);
             LongRange codeRange = field.getCodeRange(ranges[column]);
@@ -185,8 +260,25 @@ final class PackedGroupTable implements GroupTable {
         oldReservation.close();
     }
 
-    private HashGroupTable createGeneralTable() {
-        HashGroupTable table = new HashGroupTable(keyTypes, reservation.createChild());
+    private boolean isInternedInteger(int column) {
+        return interners[column] != null && keyTypes.get(column).getPhysicalType() == PhysicalType.LONG;
+    }
+
+    /** Moves the groups to a table that also interns sparseColumn, or else to one that interns no integers, or else no column. */
+    private OrderedGroupTable createSuccessor(int sparseColumn) {
+        OrderedGroupTable table;
+        if (sparseColumn >= 0) {
+            table = new PackedGroupTable(
+                    keyTypes,
+                    arrayPolicy,
+                    reservation,
+                    column -> column == sparseColumn || isInternedInteger(column),
+                    true);
+        } else if (Arrays.stream(fieldOrder).anyMatch(this::isInternedInteger)) {
+            table = new PackedGroupTable(keyTypes, arrayPolicy, reservation, _ -> false, false);
+        } else {
+            table = new HashGroupTable(keyTypes, reservation.createChild());
+        }
         table.expectGroups(expectedGroupCount);
         for (int firstGroup = 0; firstGroup < getGroupCount(); firstGroup += Batch.TARGET_ROW_COUNT) {
             int groupCount = Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroup);
@@ -197,10 +289,11 @@ final class PackedGroupTable implements GroupTable {
         return table;
     }
 
-    private static Vector[] unpackKeys(LongGroupTable table, KeyField[] fields, int firstGroup, int groupCount) {
+    private Vector[] unpackKeys(LongGroupTable table, KeyField[] fields, int firstGroup, int groupCount) {
         Vector[] keys = new Vector[fields.length];
         int shift = 0;
-        for (int column = fields.length - 1; column >= 0; column--) {
+        for (int index = fields.length - 1; index >= 0; index--) {
+            int column = fieldOrder[index];
             keys[column] = fields[column].extractValues(table.getKeyArray(), firstGroup, groupCount, shift);
             shift += fields[column].bitCount();
         }

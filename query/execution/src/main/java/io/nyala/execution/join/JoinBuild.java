@@ -28,6 +28,7 @@ public final class JoinBuild implements SinkFactory {
     private final WorkingSet workingSet;
     private final CompletableFuture<Void> readyFuture = new CompletableFuture<>();
     private final List<KeyFilter> keyFilters;
+    private final List<InequalityFilter> inequalityFilters;
     private @Nullable JoinTable table;
 
     /** @param columns the layout of the input's batches */
@@ -39,6 +40,9 @@ public final class JoinBuild implements SinkFactory {
         side = partitioning.createBuildSide(columns, context);
         firstRows = new SpillableRows(Columns.getTypes(columns), context);
         workingSet = new WorkingSet(context);
+        inequalityFilters = join.kind().keepsUnmatchedLeftRows()
+                ? List.of()
+                : InequalityFilter.findFilters(join, columns, readyFuture);
         keyFilters = join.keys().stream().map(_ -> new KeyFilter(readyFuture)).toList();
     }
 
@@ -55,6 +59,10 @@ public final class JoinBuild implements SinkFactory {
     /** A build side that is partitioned offers no filter. */
     public KeyFilter getKeyFilter(int keyIndex) {
         return keyFilters.get(keyIndex);
+    }
+
+    public List<InequalityFilter> getInequalityFilters() {
+        return inequalityFilters;
     }
 
     public List<Column> getColumns() {
@@ -83,8 +91,12 @@ public final class JoinBuild implements SinkFactory {
             return context.runSources(
                     firstRows.createDrainFactory(), rows -> Sources.drainToSink(rows, side.createSink()));
         }
-        table = new JoinTable(join, columns, keyFilters, workingSet.getContext());
-        return table.loadRows(firstRows.openDrain(), Long.MAX_VALUE).thenRun(workingSet::releaseUnusedBytes);
+        JoinTable newTable = new JoinTable(join, columns, keyFilters, workingSet.getContext());
+        table = newTable;
+        return newTable.loadRows(firstRows.openDrain(), Long.MAX_VALUE).thenRun(() -> {
+            inequalityFilters.forEach(filter -> filter.computeBound(newTable));
+            workingSet.releaseUnusedBytes();
+        });
     }
 
     /** Drops the rows and indexes. Runtime filters stay usable. */

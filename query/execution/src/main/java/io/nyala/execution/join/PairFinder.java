@@ -23,6 +23,7 @@ final class PairFinder {
     private static final int MAX_PAIR_COUNT = Batch.TARGET_ROW_COUNT;
 
     private final JoinTable table;
+    private final DictionaryProbe matchProbe;
     private final int[] keyIndexes;
     private final int asofKeyIndex;
     private final @Nullable RowFilter condition;
@@ -51,6 +52,7 @@ final class PairFinder {
 
     PairFinder(JoinLayout layout, JoinTable table, EvaluationContext context) {
         this.table = table;
+        matchProbe = new DictionaryProbe(table.getIndex(JoinTable.MATCH_PASS));
         PlanNode.Join join = layout.join();
         keyIndexes = new int[join.keys().size()];
         for (int index = 0; index < keyIndexes.length; index++) {
@@ -103,8 +105,9 @@ final class PairFinder {
         }
         activeProbeRows = new int[batch.rowCount()];
         activeBuildRows = new int[batch.rowCount()];
-        Vector[] passKeys = pass == JoinTable.MATCH_PASS ? keys : table.getOtherKeys(keys);
-        activeCount = index.findMatches(passKeys, batch.rowCount(), activeProbeRows, activeBuildRows);
+        activeCount = pass == JoinTable.MATCH_PASS
+                ? matchProbe.findMatches(keys, batch.rowCount(), activeProbeRows, activeBuildRows)
+                : index.findMatches(table.getOtherKeys(keys), batch.rowCount(), activeProbeRows, activeBuildRows);
         AsofIndex asofIndex = table.getAsofIndex();
         if (asofIndex != null) {
             nextRows = null;
@@ -175,8 +178,11 @@ final class PairFinder {
     }
 
     private int filterPairs(RowFilter filter, int pairCount) {
+        Vector[] probeColumns = Batches.selectColumns(batch, conditionProbeIndexes);
         Vector[] columns = Batches.joinColumns(
-                Batches.gatherColumns(Batches.selectColumns(batch, conditionProbeIndexes), probeRows, pairCount),
+                isUnique() && pairCount == batch.rowCount()
+                        ? probeColumns
+                        : Batches.gatherColumns(probeColumns, probeRows, pairCount),
                 table.referenceRows(conditionBuildIndexes, buildRows, pairCount));
         int[] selectedPairs = new int[pairCount];
         int selectedCount = filter.filterRows(

@@ -1,6 +1,6 @@
 package io.nyala.execution.scan;
 
-import io.nyala.execution.filter.RuntimeFilter;
+import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.RowFilter;
@@ -37,8 +37,10 @@ final class RowGroupScanner {
     /** Reading a page index costs about as much as decoding a column of fewer rows. */
     private static final int MIN_PAGE_INDEX_ROW_COUNT = 32_768;
 
-    /** Operators gain nothing from the ids of a larger dictionary of numbers. */
+    /** Operators gain from the ids of a larger dictionary of numbers only if many rows share each entry. */
     private static final int MAX_NUMBER_DICTIONARY_SIZE = 1024;
+
+    private static final int MIN_ROWS_PER_NUMBER_ENTRY = 16;
 
     /** A predicate with its observed pass rate. */
     private static final class Step {
@@ -62,13 +64,17 @@ final class RowGroupScanner {
         }
 
         double getRank() {
-            return predicate.isReorderable() ? (outputRowCount + 1.0) / (inputRowCount + 2.0) : 2;
+            return predicate.isReorderable() ? getPassRate() : 2;
+        }
+
+        double getPassRate() {
+            return (outputRowCount + 1.0) / (inputRowCount + 2.0);
         }
 
         boolean isIneffectiveRuntimeFilter() {
             return predicate.runtimeFilter() != null
                     && inputRowCount >= 4 * WIDE_STEP_ROW_COUNT
-                    && getRank() > MAX_USEFUL_PASS_RATE;
+                    && getPassRate() > MAX_USEFUL_PASS_RATE;
         }
     }
 
@@ -213,9 +219,11 @@ final class RowGroupScanner {
             return null;
         }
         loadColumns(program.outputIndexes, vectors, firstRow, rows, selectedCount);
+        long maxEntryCount = Math.max(
+                MAX_NUMBER_DICTIONARY_SIZE, (long) endRow * selectedCount / rowCount / MIN_ROWS_PER_NUMBER_ENTRY);
         Vector[] outputs = new Vector[program.outputIndexes.length];
         for (int index = 0; index < outputs.length; index++) {
-            outputs[index] = flattenLargeDictionary(vectors[program.outputIndexes[index]]);
+            outputs[index] = flattenLargeDictionary(vectors[program.outputIndexes[index]], maxEntryCount);
         }
         return new Batch(outputs, selectedCount);
     }
@@ -271,10 +279,9 @@ final class RowGroupScanner {
 
     /** A runtime filter may have become stricter since the last call. */
     private BoundsEvaluator getBoundsEvaluator(Step step) {
-        RuntimeFilter filter = step.predicate.runtimeFilter();
-        Expression condition = filter == null || !filter.isDynamic()
-                ? step.predicate.condition()
-                : filter.getCondition(program.columns.get(step.predicate.columnIndexes()[0]));
+        ColumnFilter filter = step.predicate.runtimeFilter();
+        Expression condition =
+                filter == null || !filter.filter().isDynamic() ? step.predicate.condition() : filter.getCondition();
         if (step.boundsEvaluator == null || !condition.equals(step.boundsCondition)) {
             step.boundsCondition = condition;
             step.boundsEvaluator = new BoundsEvaluator(condition, program.columns, context);
@@ -349,9 +356,9 @@ final class RowGroupScanner {
         return result;
     }
 
-    private static Vector flattenLargeDictionary(Vector vector) {
+    private static Vector flattenLargeDictionary(Vector vector, long maxEntryCount) {
         return vector instanceof DictionaryVector encoded
-                        && encoded.dictionary().size() > MAX_NUMBER_DICTIONARY_SIZE
+                        && encoded.dictionary().size() > maxEntryCount
                         && !(encoded.dictionary() instanceof BytesVector)
                 ? encoded.toFlat()
                 : vector;

@@ -1,6 +1,6 @@
 package io.nyala.execution.scan;
 
-import io.nyala.execution.filter.RuntimeFilter;
+import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.RowFilter;
 import io.nyala.function.evaluator.ExpressionCompiler;
@@ -18,13 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param isReorderable whether it can never raise an error, and may therefore run ahead of other predicates
  */
 record ScanPredicate(
-        int[] columnIndexes, Expression condition, @Nullable RuntimeFilter runtimeFilter, boolean isReorderable) {
+        int[] columnIndexes, Expression condition, @Nullable ColumnFilter runtimeFilter, boolean isReorderable) {
     RowFilter compileFilter(List<Column> columns, EvaluationContext context) {
-        RuntimeFilter filter = runtimeFilter;
-        if (filter == null) {
-            return ExpressionCompiler.compileFilter(condition, columns, context);
-        }
-        return (batch, rows, rowCount, selectedRows) ->
-                filter.filterRows(batch.getColumn(columnIndexes[0]), rows, rowCount, selectedRows);
+        return runtimeFilter == null
+                ? ExpressionCompiler.compileFilter(condition, columns, context)
+                : runtimeFilter.compileFilter(columns, context);
     }
 }

@@ -47,12 +47,10 @@ final class ScanProgram {
             }
         }
         reorderableByColumns.values().forEach(conjuncts -> addCondition(Expressions.combineConjuncts(conjuncts), true));
-        for (ColumnFilter filter : filters) {
-            int[] indexes = {columns.indexOf(filter.column())};
-            addPredicate(
-                    new ScanPredicate(indexes, filter.filter().getCondition(filter.column()), filter.filter(), true));
-        }
+        filters.stream().filter(filter -> filter.value() instanceof Column).forEach(this::addRuntimeFilter);
         orderedConjuncts.forEach(conjunct -> addCondition(conjunct, false));
+        // An expression may fail for a row that the scan's own filter rejects.
+        filters.stream().filter(filter -> !(filter.value() instanceof Column)).forEach(this::addRuntimeFilter);
     }
 
     boolean isPartitionKey(int columnIndex) {
@@ -86,16 +84,25 @@ final class ScanProgram {
     }
 
     private void addCondition(Expression condition, boolean isReorderable) {
-        int[] indexes = Expressions.getColumns(condition).stream()
+        addPredicate(new ScanPredicate(findColumnIndexes(condition), condition, null, isReorderable));
+    }
+
+    private void addRuntimeFilter(ColumnFilter filter) {
+        addPredicate(new ScanPredicate(
+                findColumnIndexes(filter.value()), filter.getCondition(), filter, filter.value() instanceof Column));
+    }
+
+    private int[] findColumnIndexes(Expression expression) {
+        return Expressions.getColumns(expression).stream()
                 .mapToInt(columns::indexOf)
                 .toArray();
-        addPredicate(new ScanPredicate(indexes, condition, null, isReorderable));
     }
 
     private void addPredicate(ScanPredicate predicate) {
         boolean isPerPartition = Arrays.stream(predicate.columnIndexes()).allMatch(this::isPartitionKey)
                 && (predicate.runtimeFilter() == null
-                        || !predicate.runtimeFilter().isDynamic())
+                        || (predicate.isReorderable()
+                                && !predicate.runtimeFilter().filter().isDynamic()))
                 && (predicate.isReorderable() || !FunctionRegistry.isVolatile(predicate.condition()));
         (isPerPartition ? partitionPredicates : rowPredicates).add(predicate);
     }

@@ -2,25 +2,29 @@ package io.nyala.execution.sort;
 
 import io.nyala.execution.filter.FilterProvider;
 import io.nyala.execution.filter.RuntimeFilter;
+import io.nyala.execution.filter.VectorFilter;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.RangeTest;
+import io.nyala.function.number.Floats;
 import io.nyala.plan.SortKey;
+import io.nyala.vector.DoubleVector;
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
-import io.nyala.vector.type.PhysicalType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The least leading sort word that any instance of a TopN has found for its last row. Rows with a greater word cannot be
  * in the result, so scans use it as a runtime filter that tightens while they run. Thread-safe.
  */
-public final class TopNThreshold implements RuntimeFilter, FilterProvider {
+public final class TopNThreshold implements VectorFilter, FilterProvider {
     private final SortKey key;
     private final AtomicLong thresholdWord = new AtomicLong(Long.MAX_VALUE);
 
@@ -40,6 +44,14 @@ public final class TopNThreshold implements RuntimeFilter, FilterProvider {
             System.arraycopy(rows, 0, selectedRows, 0, rowCount);
             return rowCount;
         }
+        if (vector instanceof FlatVector flat
+                && flat.nulls() == null
+                && (flat instanceof LongVector || flat instanceof DoubleVector)) {
+            RangeTest test = key.isDescending()
+                    ? new RangeTest(~threshold, Long.MAX_VALUE, false)
+                    : new RangeTest(Long.MIN_VALUE, threshold, false);
+            return test.selectRows(flat, rows, rowCount, selectedRows);
+        }
         long[] words = computeWords(RowRanges.isSequence(rows) ? vector : vector.gatherRows(rows, rowCount), rowCount);
         int selectedCount = 0;
         for (int index = 0; index < rowCount; index++) {
@@ -51,19 +63,30 @@ public final class TopNThreshold implements RuntimeFilter, FilterProvider {
     }
 
     @Override
-    public Expression getCondition(Column column) {
+    public Expression getCondition(Expression value) {
         long threshold = thresholdWord.get();
-        if (threshold == Long.MAX_VALUE
-                || threshold == Long.MIN_VALUE
-                || column.type().getPhysicalType() != PhysicalType.LONG) {
+        if (threshold == Long.MAX_VALUE || threshold == Long.MIN_VALUE) {
             return Literal.TRUE;
         }
-        LongVector bound = new LongVector(new long[] {key.isDescending() ? ~threshold : threshold}, null, 1);
+        long word = key.isDescending() ? ~threshold : threshold;
+        Object bound = switch (value.type().getPhysicalType()) {
+            case LONG -> new LongVector(new long[] {word}, null, 1).getValue(value.type(), 0);
+            case DOUBLE -> Double.longBitsToDouble(Floats.flipNegativeBits(word));
+            default -> null;
+        };
+        return createCondition(key, value, bound);
+    }
+
+    /** Returns the condition that value does not sort after bound in the direction of key, or TRUE if bound is null. */
+    static Expression createCondition(SortKey key, Expression value, @Nullable Object bound) {
+        if (bound == null) {
+            return Literal.TRUE;
+        }
         Expression comparison = new Expression.Comparison(
                 key.isDescending() ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL,
-                column,
-                new Literal(bound.getValue(column.type(), 0), column.type()));
-        return key.isNullsFirst() ? new Expression.Or(List.of(comparison, new Expression.IsNull(column))) : comparison;
+                value,
+                new Literal(bound, value.type()));
+        return key.isNullsFirst() ? new Expression.Or(List.of(comparison, new Expression.IsNull(value))) : comparison;
     }
 
     @Override

@@ -36,7 +36,7 @@ class PackedGroupTableTest {
             MemoryPool pool = new MemoryPool(1L << 30);
             try (MemoryReservation reservation =
                     pool.registerQuery(1L << 30, _ -> {}).createReservation("Sort")) {
-                checkTable(GroupTable.create(types, reservation), types, trial % 20 == 0 ? 3000 : 100);
+                checkTable(GroupTable.create(types, reservation), types, trial % 5 == 0 ? 3000 : 100);
             }
             assertThat(pool.getReservedBytes()).isZero();
         }
@@ -64,6 +64,15 @@ class PackedGroupTableTest {
                 .isEqualTo(key));
     }
 
+    private int[] drawIds(int rowCount, int valueCount) {
+        int[] ids = random.ints(rowCount, 0, valueCount).toArray();
+        int meanRunLength = random.nextBoolean() ? 1 : 1 << random.nextInt(11);
+        for (int row = 1; row < rowCount; row++) {
+            ids[row] = ids[random.nextInt(meanRunLength) == 0 ? row : row - 1];
+        }
+        return ids;
+    }
+
     private long drawBase() {
         return BASES[random.nextInt(BASES.length)];
     }
@@ -86,9 +95,7 @@ class PackedGroupTableTest {
         FlatVector values = builder.build();
         return switch (encoding) {
             case 0 -> new ConstantVector(values, rowCount);
-            case 1, 2 ->
-                new DictionaryVector(
-                        values, random.ints(rowCount, 0, valueCount).toArray(), rowCount);
+            case 1, 2 -> new DictionaryVector(values, drawIds(rowCount, valueCount), rowCount);
             default -> values;
         };
     }

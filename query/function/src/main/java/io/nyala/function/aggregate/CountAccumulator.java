@@ -1,29 +1,51 @@
 package io.nyala.function.aggregate;
 
+import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
+
 import io.nyala.function.Accumulator;
 import io.nyala.function.column.Vectors;
-import io.nyala.vector.ArrayGather;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the rows whose arguments, if there are any, are not NULL. */
-public final class CountAccumulator implements Accumulator {
-    private long[] counts = new long[0];
+public final class CountAccumulator implements Accumulator, EntryAccumulator {
+    private static final long[] NO_VALUES = new long[0];
+
+    private long[] counts = NO_VALUES;
 
     @Override
     public void addRows(int @Nullable [] groupIds, int groupCount, Vector[] arguments, int rowCount) {
         reserveGroups(groupCount);
-        boolean[] nulls = findNulls(arguments, rowCount);
-        int onlyGroup = StrictAccumulator.findOnlyGroup(groupIds, rowCount);
-        if (onlyGroup >= 0) {
-            counts[onlyGroup] += countValues(nulls, rowCount);
-        } else {
-            incrementCounts(counts, Objects.requireNonNull(groupIds), nulls, rowCount);
+        // The loops read only the null mask of their argument.
+        addEntries(
+                groupIds,
+                arguments.length == 1 && arguments[0] instanceof DictionaryVector
+                        ? arguments[0]
+                        : new LongVector(NO_VALUES, findNulls(arguments, rowCount), 0),
+                rowCount);
+    }
+
+    @Override
+    public void addRun(int group, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        counts[group] += EntryAccumulator.countValues(entries.nulls(), ids, firstRow, endRow);
+    }
+
+    @Override
+    public void scatterRows(int[] groupIds, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        long[] state = counts;
+        boolean[] nulls = entries.nulls();
+        if (nulls == null) {
+            for (int row = firstRow; row < endRow; row++) {
+                state[groupIds[row]]++;
+            }
+            return;
+        }
+        for (int row = firstRow; row < endRow; row++) {
+            state[groupIds[row]] -= StrictAccumulator.getValueMask(nulls, getEntry(ids, row));
         }
     }
 
@@ -62,31 +84,14 @@ public final class CountAccumulator implements Accumulator {
         return 8L * counts.length;
     }
 
-    /** Returns the number of rows that are not NULL. */
-    static int countValues(boolean @Nullable [] nulls, int rowCount) {
-        int valueCount = rowCount;
-        for (int row = 0; nulls != null && row < rowCount; row++) {
-            valueCount -= nulls[row] ? 1 : 0;
-        }
-        return valueCount;
-    }
-
     private static boolean @Nullable [] findNulls(Vector[] arguments, int rowCount) {
         if (arguments.length == 1 && !Vectors.canHaveNulls(arguments[0])) {
             return null;
         }
-        if (arguments.length == 1 && arguments[0] instanceof DictionaryVector vector) {
-            return ArrayGather.gatherNulls(vector.dictionary().nulls(), vector.ids(), rowCount);
-        }
+
         FlatVector[] values = new FlatVector[arguments.length];
         Arrays.setAll(values, index -> arguments[index].toFlat());
         return Vectors.mergeNulls(values, rowCount);
-    }
-
-    private static void incrementCounts(long[] counts, int[] groupIds, boolean @Nullable [] nulls, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            counts[groupIds[row]] -= StrictAccumulator.getValueMask(nulls, row);
-        }
     }
 
     private void reserveGroups(int groupCount) {

@@ -1,5 +1,6 @@
 package io.nyala.function.aggregate;
 
+import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.AggregateFunction;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * sum and avg of integers and fixed-scale numerics. A group's sum is a signed 64-bit value plus a multiple of 2^64,
  * which is allocated and updated only when an addition overflows.
  */
-public final class ExactSumAccumulator extends StrictAccumulator {
+public final class ExactSumAccumulator extends StrictAccumulator implements EntryAccumulator {
     private final DataType sumType;
     private final boolean isAverage;
     /** The sum of group g is at 2g and its row count at 2g + 1, so that a row touches one cache line. */
@@ -76,36 +77,16 @@ public final class ExactSumAccumulator extends StrictAccumulator {
     }
 
     @Override
-    boolean hasSingleGroupLoop() {
-        return true;
-    }
-
-    @Override
-    boolean readsNullMask(FlatVector argument) {
-        return Vectors.findLongs(argument) != null;
-    }
-
-    @Override
-    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
-        long[] values = Vectors.findLongs(arguments[0]);
-        if (values == null) {
-            int[] groupIds = new int[rowCount];
-            Arrays.fill(groupIds, group);
-            addWideValues(groupIds, (Int128Vector) arguments[0], null, rowCount);
-        } else {
-            addUngrouped(group, values, arguments[0].nulls(), rowCount);
-        }
+    public boolean readsEntries(FlatVector entries) {
+        return Vectors.findLongs(entries) != null;
     }
 
     @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
-        long[] values = Vectors.findLongs(arguments[0]);
-        if (values == null) {
-            addWideValues(groupIds, (Int128Vector) arguments[0], null, rowCount);
-        } else if (groupIds == null) {
-            addToGroup(0, arguments, rowCount);
+        if (readsEntries(arguments[0])) {
+            addEntries(groupIds, arguments[0], rowCount);
         } else {
-            addGrouped(groupIds, values, arguments[0].nulls(), rowCount);
+            addWideValues(groupIds, (Int128Vector) arguments[0], null, rowCount);
         }
     }
 
@@ -146,12 +127,16 @@ public final class ExactSumAccumulator extends StrictAccumulator {
         return new ObjectVector(averages, sums.nulls(), groupCount);
     }
 
-    private void addGrouped(int[] groupIds, long[] values, boolean @Nullable [] nulls, int rowCount) {
+    @Override
+    public void scatterRows(int[] groupIds, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        long[] values = requireNonNull(Vectors.findLongs(entries));
+        boolean[] nulls = entries.nulls();
         long[] state = sumsAndCounts;
-        for (int row = 0; row < rowCount; row++) {
+        for (int row = firstRow; row < endRow; row++) {
+            int entry = getEntry(ids, row);
             int index = 2 * groupIds[row];
-            long mask = getValueMask(nulls, row);
-            long value = values[row] & mask;
+            long mask = getValueMask(nulls, entry);
+            long value = values[entry] & mask;
             long oldSum = state[index];
             long sum = oldSum + value;
             state[index] = sum;
@@ -163,19 +148,28 @@ public final class ExactSumAccumulator extends StrictAccumulator {
     }
 
     /** Sums the two halves of the values separately, which cannot overflow and compiles to SIMD instructions. */
-    private void addUngrouped(int group, long[] values, boolean @Nullable [] nulls, int rowCount) {
+    @Override
+    public void addRun(int group, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        long[] values = requireNonNull(Vectors.findLongs(entries));
+        boolean[] nulls = entries.nulls();
         long upperSum = 0;
         long lowerSum = 0;
-        for (int row = 0; row < rowCount; row++) {
-            upperSum += values[row] >> 32;
-            lowerSum += values[row] & 0xFFFF_FFFFL;
-        }
-        int valueCount = rowCount;
-        for (int row = 0; nulls != null && row < rowCount; row++) {
-            int nullMask = ~(int) getValueMask(nulls, row);
-            upperSum -= (values[row] >> 32) & nullMask;
-            lowerSum -= values[row] & 0xFFFF_FFFFL & nullMask;
-            valueCount += nullMask;
+        long valueCount = 0;
+        if (ids == null && nulls == null) {
+            for (int row = firstRow; row < endRow; row++) {
+                upperSum += values[row] >> 32;
+                lowerSum += values[row] & 0xFFFF_FFFFL;
+            }
+            valueCount = (long) endRow - firstRow;
+        } else {
+            for (int row = firstRow; row < endRow; row++) {
+                int entry = getEntry(ids, row);
+                long mask = getValueMask(nulls, entry);
+                long value = values[entry] & mask;
+                upperSum += value >> 32;
+                lowerSum += value & 0xFFFF_FFFFL;
+                valueCount -= mask;
+            }
         }
         addWideValue(group, upperSum >> 32, upperSum << 32);
         addWideValue(group, 0, lowerSum);

@@ -1,5 +1,7 @@
 package io.nyala.function.aggregate;
 
+import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
+
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
@@ -10,11 +12,10 @@ import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** sum and avg of real and double precision, computed in double precision. The state is the sum and the count. */
-public final class FloatSumAccumulator extends StrictAccumulator {
+public final class FloatSumAccumulator extends StrictAccumulator implements EntryAccumulator {
     /** Starting from 0 would turn a sum of negative zeros into 0. */
     private static final double NEUTRAL_SUM = -0.0;
 
@@ -22,6 +23,7 @@ public final class FloatSumAccumulator extends StrictAccumulator {
 
     private final TypeKind resultKind;
     private final boolean isAverage;
+    private final EntryMapper addends = new EntryMapper(FloatSumAccumulator::replaceNullValues);
     /** The sum of group g is at 2g and its row count at 2g + 1. */
     private double[] sumsAndCounts = new double[0];
 
@@ -49,40 +51,43 @@ public final class FloatSumAccumulator extends StrictAccumulator {
         Arrays.fill(sumsAndCounts, oldLength, sumsAndCounts.length, NEUTRAL_SUM);
     }
 
+    /** The loops need NEUTRAL_SUM as the value of each NULL entry. */
     @Override
-    boolean hasSingleGroupLoop() {
-        return true;
+    public void addEntries(int @Nullable [] groupIds, Vector argument, int rowCount) {
+        EntryAccumulator.super.addEntries(
+                groupIds, Vectors.canHaveNulls(argument) ? addends.mapValues(argument, rowCount) : argument, rowCount);
     }
 
     @Override
-    boolean readsNullMask(FlatVector argument) {
-        return true;
-    }
-
-    @Override
-    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
-        double[] values = Vectors.getDoubles(arguments[0]);
-        boolean[] nulls = arguments[0].nulls();
-        double sum = sumValues(values, nulls, rowCount);
+    public void addRun(int group, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        double[] values = Vectors.getDoubles(entries);
+        double sum = sumValues(values, ids, firstRow, endRow);
         if (Double.isFinite(sum)) {
             addValue(group, sum);
         } else {
-            for (int row = 0; row < rowCount; row++) {
-                addValue(group, getAddend(values, nulls, row));
+            for (int row = firstRow; row < endRow; row++) {
+                addValue(group, values[getEntry(ids, row)]);
             }
         }
-        sumsAndCounts[2 * group + 1] += CountAccumulator.countValues(nulls, rowCount);
+        sumsAndCounts[2 * group + 1] += EntryAccumulator.countValues(entries.nulls(), ids, firstRow, endRow);
+    }
+
+    @Override
+    public void scatterRows(int[] groupIds, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        double[] values = Vectors.getDoubles(entries);
+        boolean[] nulls = entries.nulls();
+        double[] state = sumsAndCounts;
+        for (int row = firstRow; row < endRow; row++) {
+            int entry = getEntry(ids, row);
+            int index = 2 * groupIds[row];
+            state[index] = addChecked(state[index], values[entry]);
+            state[index + 1] += Double.longBitsToDouble(BITS_OF_ONE & getValueMask(nulls, entry));
+        }
     }
 
     @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
-        double[] values = Vectors.getDoubles(arguments[0]);
-        boolean[] nulls = arguments[0].nulls();
-        int[] groups = Objects.requireNonNull(groupIds);
-        for (int row = 0; row < rowCount; row++) {
-            addValue(groups[row], getAddend(values, nulls, row));
-            sumsAndCounts[2 * groups[row] + 1] += Double.longBitsToDouble(BITS_OF_ONE & getValueMask(nulls, row));
-        }
+        addEntries(groupIds, arguments[0], rowCount);
     }
 
     @Override
@@ -123,38 +128,44 @@ public final class FloatSumAccumulator extends StrictAccumulator {
     }
 
     private void addValue(int group, double value) {
-        double oldSum = sumsAndCounts[2 * group];
+        sumsAndCounts[2 * group] = addChecked(sumsAndCounts[2 * group], value);
+    }
+
+    private static double addChecked(double oldSum, double value) {
         double sum = oldSum + value;
-        sumsAndCounts[2 * group] = Double.isInfinite(sum)
+        return Math.abs(sum) > Double.MAX_VALUE
                 ? Floats.checkRange(sum, Double.isInfinite(oldSum) || Double.isInfinite(value), true)
                 : sum;
     }
 
-    /** Returns NEUTRAL_SUM for a NULL row, without a branch. */
-    private static double getAddend(double[] values, boolean @Nullable [] nulls, int row) {
-        if (nulls == null) {
-            return values[row];
+    private static FlatVector replaceNullValues(FlatVector entries) {
+        double[] values = Vectors.getDoubles(entries);
+        boolean[] nulls = entries.nulls();
+        double[] results = new double[entries.size()];
+        for (int entry = 0; entry < results.length; entry++) {
+            long bits = Double.doubleToRawLongBits(values[entry]);
+            results[entry] =
+                    Double.longBitsToDouble(((bits ^ Long.MIN_VALUE) & getValueMask(nulls, entry)) ^ Long.MIN_VALUE);
         }
-        long bits = Double.doubleToRawLongBits(values[row]);
-        return Double.longBitsToDouble(((bits ^ Long.MIN_VALUE) & getValueMask(nulls, row)) ^ Long.MIN_VALUE);
+        return new DoubleVector(results, nulls, results.length);
     }
 
     /** Four independent sums hide the latency of the addition. A short input is summed in row order. */
-    private static double sumValues(double[] values, boolean @Nullable [] nulls, int rowCount) {
+    private static double sumValues(double[] values, int @Nullable [] ids, int firstRow, int endRow) {
         double first = NEUTRAL_SUM;
         double second = NEUTRAL_SUM;
         double third = NEUTRAL_SUM;
         double fourth = NEUTRAL_SUM;
-        int row = 0;
-        for (; row + 64 <= rowCount; row += 4) {
-            first += getAddend(values, nulls, row);
-            second += getAddend(values, nulls, row + 1);
-            third += getAddend(values, nulls, row + 2);
-            fourth += getAddend(values, nulls, row + 3);
+        int row = firstRow;
+        for (; row < endRow - 63; row += 4) {
+            first += values[getEntry(ids, row)];
+            second += values[getEntry(ids, row + 1)];
+            third += values[getEntry(ids, row + 2)];
+            fourth += values[getEntry(ids, row + 3)];
         }
         double sum = first + second + third + fourth;
-        for (; row < rowCount; row++) {
-            sum += getAddend(values, nulls, row);
+        for (; row < endRow; row++) {
+            sum += values[getEntry(ids, row)];
         }
         return sum;
     }

@@ -1,5 +1,7 @@
 package io.nyala.function.aggregate;
 
+import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
+
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
 import io.nyala.vector.DoubleVector;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * min, max and the boolean and bitwise aggregates of values that are held in a long or a double. max is computed as
  * the min of complements, and OR as the AND of complements.
  */
-public final class LongFoldAccumulator extends StrictAccumulator {
+public final class LongFoldAccumulator extends StrictAccumulator implements EntryAccumulator {
     public enum Operation {
         MIN,
         MAX,
@@ -28,8 +30,14 @@ public final class LongFoldAccumulator extends StrictAccumulator {
     private final boolean isDouble;
     private final long complementMask;
     private final long identity;
+    private final EntryMapper keyMapper = new EntryMapper(this::convertToKeys);
     private long[] results = new long[0];
+
+    /** Is false for a group without a value, and true for one that has a value although its result is identity. */
     private boolean[] hasValue = new boolean[0];
+
+    /** Whether the key of some value of min or max has been identity. Until then hasValue needs no update. */
+    private boolean hasIdentityKey;
 
     public LongFoldAccumulator(DataType type, Operation operation) {
         this.operation = operation;
@@ -71,48 +79,65 @@ public final class LongFoldAccumulator extends StrictAccumulator {
     }
 
     @Override
-    boolean hasSingleGroupLoop() {
+    public boolean readsEntries(FlatVector entries) {
         return isExtreme();
     }
 
     @Override
-    boolean readsNullMask(FlatVector argument) {
-        return isExtreme();
+    public void addEntries(int @Nullable [] groupIds, Vector argument, int rowCount) {
+        Vector keys = keyMapper.mapValues(argument, rowCount);
+        EntryAccumulator.super.addEntries(groupIds, keys, rowCount);
+        for (int row = 0; hasIdentityKey && row < rowCount; row++) {
+            hasValue[getGroup(groupIds, row)] |= !keys.isNull(row);
+        }
     }
 
     @Override
-    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
-        boolean[] nulls = arguments[0].nulls();
-        long minimum = isDouble
-                ? findMinimumKey(Vectors.getDoubles(arguments[0]), nulls, rowCount)
-                : findMinimum(Vectors.getLongs(arguments[0]), nulls, complementMask, rowCount);
-        results[group] = Math.min(results[group], minimum);
-        hasValue[group] |= minimum != identity || CountAccumulator.countValues(nulls, rowCount) > 0;
+    public void addRun(int group, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        long[] keys = Vectors.getLongs(entries);
+        long mask = complementMask;
+        long minimum = results[group];
+        if (ids == null) {
+            for (int row = firstRow; row < endRow; row++) {
+                minimum = Math.min(minimum, keys[row] ^ mask);
+            }
+        } else {
+            for (int row = firstRow; row < endRow; row++) {
+                long key = keys[ids[row]] ^ mask;
+                if (key < minimum) {
+                    minimum = key;
+                }
+            }
+        }
+        results[group] = minimum;
+    }
+
+    @Override
+    public void scatterRows(int[] groupIds, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        long[] keys = Vectors.getLongs(entries);
+        long mask = complementMask;
+        long[] state = results;
+        for (int row = firstRow; row < endRow; row++) {
+            int group = groupIds[row];
+            state[group] = Math.min(state[group], keys[getEntry(ids, row)] ^ mask);
+        }
     }
 
     @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
-        long[] values =
-                isDouble ? convertToKeys(Vectors.getDoubles(arguments[0]), rowCount) : Vectors.getLongs(arguments[0]);
-        if (!isExtreme()) {
-            foldBits(groupIds, values, rowCount);
-            return;
-        }
-        boolean[] nulls = arguments[0].nulls();
-        for (int row = 0; row < rowCount; row++) {
-            int group = getGroup(groupIds, row);
-            long key = ((values[row] ^ complementMask ^ Long.MAX_VALUE) & getValueMask(nulls, row)) ^ Long.MAX_VALUE;
-            results[group] = Math.min(results[group], key);
-            hasValue[group] |= nulls == null || !nulls[row];
+        if (isExtreme()) {
+            addEntries(groupIds, arguments[0], rowCount);
+        } else {
+            foldBits(groupIds, Vectors.getLongs(arguments[0]), rowCount);
         }
     }
 
     @Override
     Vector buildResults(int firstGroup, int groupCount) {
-        boolean[] nulls = findEmptyGroups(firstGroup, groupCount, group -> !hasValue[group]);
+        boolean[] nulls = findEmptyGroups(firstGroup, groupCount, this::isEmpty);
         long[] values = new long[groupCount];
         for (int index = 0; index < groupCount; index++) {
-            values[index] = hasValue[firstGroup + index] ? results[firstGroup + index] ^ complementMask : 0;
+            values[index] = isEmpty(firstGroup + index) ? 0 : results[firstGroup + index] ^ complementMask;
         }
         return isDouble
                 ? new DoubleVector(
@@ -138,37 +163,37 @@ public final class LongFoldAccumulator extends StrictAccumulator {
         return operation == Operation.MIN || operation == Operation.MAX;
     }
 
-    private static long findMinimum(long[] values, boolean @Nullable [] nulls, long complementMask, int rowCount) {
-        long minimum = Long.MAX_VALUE;
-        if (nulls == null) {
-            for (int row = 0; row < rowCount; row++) {
-                minimum = Math.min(minimum, values[row] ^ complementMask);
-            }
-            return minimum;
-        }
-        for (int row = 0; row < rowCount; row++) {
-            if ((values[row] ^ complementMask) < minimum && !nulls[row]) {
-                minimum = values[row] ^ complementMask;
-            }
-        }
-        return minimum;
+    private boolean isEmpty(int group) {
+        return results[group] == identity && !hasValue[group];
     }
 
-    private long findMinimumKey(double[] values, boolean @Nullable [] nulls, int rowCount) {
-        long minimum = Long.MAX_VALUE;
-        for (int row = 0; row < rowCount; row++) {
-            long key = Floats.flipNegativeBits(Double.doubleToLongBits(values[row])) ^ complementMask;
-            if (key < minimum && (nulls == null || !nulls[row])) {
-                minimum = key;
-            }
+    /** Returns longs in the order of entries. A NULL entry gets the one that changes no result. */
+    private FlatVector convertToKeys(FlatVector entries) {
+        int count = entries.size();
+        boolean[] nulls = entries.nulls();
+        long[] values = isDouble ? convertDoubles(Vectors.getDoubles(entries), count) : Vectors.getLongs(entries);
+        long neutralKey = identity ^ complementMask;
+        hasIdentityKey |= containsValue(values, count, neutralKey);
+        long[] keys = nulls == null || isDouble ? values : new long[count];
+        for (int entry = 0; nulls != null && entry < count; entry++) {
+            keys[entry] = ((values[entry] ^ neutralKey) & getValueMask(nulls, entry)) ^ neutralKey;
         }
-        return minimum;
+        return new LongVector(keys, nulls, count);
     }
 
-    private static long[] convertToKeys(double[] values, int rowCount) {
-        long[] keys = new long[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            keys[row] = Floats.flipNegativeBits(Double.doubleToLongBits(values[row]));
+    private static boolean containsValue(long[] values, int count, long expected) {
+        long signs = 0;
+        for (int index = 0; index < count; index++) {
+            long difference = values[index] ^ expected;
+            signs |= (difference - 1) & ~difference;
+        }
+        return signs < 0;
+    }
+
+    private static long[] convertDoubles(double[] values, int count) {
+        long[] keys = new long[count];
+        for (int index = 0; index < count; index++) {
+            keys[index] = Floats.flipNegativeBits(Double.doubleToLongBits(values[index]));
         }
         return keys;
     }

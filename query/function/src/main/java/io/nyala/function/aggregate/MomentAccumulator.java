@@ -1,6 +1,7 @@
 package io.nyala.function.aggregate;
 
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.column.Runs;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
 import io.nyala.vector.DoubleVector;
@@ -27,6 +28,8 @@ public final class MomentAccumulator extends StrictAccumulator {
         @Nullable
         Double computeResult(Moments moments);
     }
+
+    private static final int MIN_TWO_PASS_ROW_COUNT = 256;
 
     /** The number of fields of Moments that are in use: 3 or 6. */
     private final int width;
@@ -59,6 +62,14 @@ public final class MomentAccumulator extends StrictAccumulator {
 
     @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
+        boolean hasOneGroup = rowCount >= MIN_TWO_PASS_ROW_COUNT
+                && (groupIds == null || Runs.findEnd(groupIds, 0, rowCount) == rowCount);
+        if (!hasOneGroup || !tryAddToGroup(getGroup(groupIds, 0), arguments, rowCount)) {
+            addSingly(groupIds, arguments, rowCount);
+        }
+    }
+
+    private void addSingly(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
         double[] xs = Vectors.getDoubles(arguments[arguments.length - 1]);
         double[] ys = Vectors.getDoubles(arguments[0]);
         for (int row = 0; row < rowCount; row++) {
@@ -77,27 +88,15 @@ public final class MomentAccumulator extends StrictAccumulator {
         }
     }
 
-    @Override
-    boolean hasSingleGroupLoop() {
-        return true;
-    }
-
     /** Two passes give the moments of a long batch without a division per row. */
-    @Override
-    void addToGroup(int group, FlatVector[] arguments, int rowCount) {
-        double[] moments = rowCount < MIN_SINGLE_GROUP_ROW_COUNT
-                ? null
-                : computeMoments(
-                        Vectors.getDoubles(arguments[arguments.length - 1]),
-                        Vectors.getDoubles(arguments[0]),
-                        rowCount);
-        if (moments != null && Arrays.stream(moments).allMatch(Double::isFinite) && moments[2] > 0 && moments[4] > 0) {
+    private boolean tryAddToGroup(int group, FlatVector[] arguments, int rowCount) {
+        double[] moments = computeMoments(
+                Vectors.getDoubles(arguments[arguments.length - 1]), Vectors.getDoubles(arguments[0]), rowCount);
+        boolean isUsable = Arrays.stream(moments).allMatch(Double::isFinite) && moments[2] > 0 && moments[4] > 0;
+        if (isUsable) {
             mergeMoments(width * group, moments);
-        } else {
-            int[] groupIds = new int[rowCount];
-            Arrays.fill(groupIds, group);
-            addValues(groupIds, arguments, rowCount);
         }
+        return isUsable;
     }
 
     @Override

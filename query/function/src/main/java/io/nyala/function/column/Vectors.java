@@ -2,6 +2,7 @@ package io.nyala.function.column;
 
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.BytesVector;
+import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
@@ -16,6 +17,7 @@ import io.nyala.vector.type.PhysicalType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Vector operations that many kernels share. */
@@ -38,6 +40,30 @@ public final class Vectors {
             }
         }
         return result;
+    }
+
+    /** Returns the flat vector that holds the values of vector. */
+    public static FlatVector getEntries(Vector vector) {
+        if (vector instanceof DictionaryVector encoded) {
+            return encoded.dictionary();
+        }
+        return vector instanceof ConstantVector constant ? constant.value() : (FlatVector) vector;
+    }
+
+    /** Writes those of rows at which vector is not NULL to selectedRows, and returns their count. canHaveNulls must be true. */
+    public static int selectValueRows(Vector vector, int[] rows, int rowCount, int[] selectedRows) {
+        boolean[] nulls = Objects.requireNonNull(getEntries(vector).nulls());
+        if (!(vector instanceof DictionaryVector encoded)) {
+            return vector instanceof ConstantVector ? 0 : selectByMask(nulls, false, rows, rowCount, selectedRows);
+        }
+        int[] ids = encoded.ids();
+        int selectedCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int row = rows[index];
+            selectedRows[selectedCount] = row;
+            selectedCount += (nulls[ids[row]] ? 1 : 0) ^ 1;
+        }
+        return selectedCount;
     }
 
     public static boolean canHaveNulls(Vector values) {

@@ -1,5 +1,7 @@
 package io.nyala.function.evaluator;
 
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.column.DictionaryCache;
 import io.nyala.function.column.Vectors;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.ConstantVector;
@@ -16,8 +18,8 @@ final class SingleColumnValue implements ValueNode {
     SingleColumnValue(int columnIndex, ValueNode node) {
         this.columnIndex = columnIndex;
         this.node = node;
-        this.cache = new DictionaryCache<>(entries ->
-                node.evaluateFrame(Frame.ofColumn(columnIndex, entries)).toFlat());
+        this.cache = new DictionaryCache<>(entries -> EvaluationBudget.trySpeculation(
+                () -> node.evaluateFrame(Frame.ofColumn(columnIndex, entries)).toFlat()));
     }
 
     @Override

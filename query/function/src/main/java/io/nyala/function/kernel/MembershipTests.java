@@ -22,6 +22,8 @@ public final class MembershipTests {
     /** Integers that span less than this are tested in a table of one byte per value. */
     private static final int MAX_TABLE_SPAN = 1 << 14;
 
+    private static final int MIN_SET_CAPACITY = 256;
+
     private MembershipTests() {}
 
     /** constants are boxed values of type, not empty, and not NULL. */
@@ -43,11 +45,19 @@ public final class MembershipTests {
             Arrays.sort(keys);
             return Long.compareUnsigned(keys[keys.length - 1] - keys[0], MAX_TABLE_SPAN) < 0
                     ? new LongTable(keys, flip)
-                    : new LongSet(new LongOpenHashSet(keys, LongOpenHashSet.VERY_FAST_LOAD_FACTOR), flip);
+                    : new LongSet(createSparseSet(keys), flip);
         }
         Set<Object> set = new TreeSet<>(Values::compareValues);
         set.addAll(constants);
         return new BoxedSet(type, set, flip);
+    }
+
+    /** A sparse table makes the branch on an empty slot predictable. */
+    private static LongOpenHashSet createSparseSet(long[] keys) {
+        LongOpenHashSet set =
+                new LongOpenHashSet(Math.max(keys.length, MIN_SET_CAPACITY), LongOpenHashSet.VERY_FAST_LOAD_FACTOR);
+        Arrays.stream(keys).forEach(set::add);
+        return set;
     }
 
     private static final class LongTable implements ValueTest {

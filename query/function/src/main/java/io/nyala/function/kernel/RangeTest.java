@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * date, timestamp, short numeric or float with a constant is such a range or its complement.
  */
 public record RangeTest(long min, long max, boolean isNegated) implements ValueTest {
+    /** If none of this many rows passes, it pays to test first whether any of the later ones does. */
+    private static final int SAMPLE_ROW_COUNT = 512;
+
     /** Returns the test for "value operator constant", or null if the values of type have no 64-bit sort key. */
     public static @Nullable RangeTest findTest(ComparisonOperator operator, Literal constant) {
         PhysicalType physicalType = constant.type().getPhysicalType();
@@ -73,8 +76,35 @@ public record RangeTest(long min, long max, boolean isNegated) implements ValueT
 
     private static int selectFromAllLongs(
             long[] values, long start, long width, int flip, int rowCount, int[] selectedRows) {
-        int selectedCount = 0;
-        for (int row = 0; row < rowCount; row++) {
+        int sampleEnd = Math.min(rowCount, SAMPLE_ROW_COUNT);
+        int selectedCount = appendLongs(values, start, width, flip, 0, sampleEnd, selectedRows, 0);
+        return selectedCount == 0 && !hasMatch(values, start, width, flip, sampleEnd, rowCount)
+                ? 0
+                : appendLongs(values, start, width, flip, sampleEnd, rowCount, selectedRows, selectedCount);
+    }
+
+    /** Unlike the loops that select rows, this one compiles to SIMD instructions. */
+    private static boolean hasMatch(long[] values, long start, long width, int flip, int firstRow, int endRow) {
+        long flipMask = -flip;
+        long signs = 0;
+        for (int row = firstRow; row < endRow; row++) {
+            long offset = values[row] - start;
+            signs |= (offset | (width - offset)) ^ flipMask;
+        }
+        return signs < 0;
+    }
+
+    private static int appendLongs(
+            long[] values,
+            long start,
+            long width,
+            int flip,
+            int firstRow,
+            int endRow,
+            int[] selectedRows,
+            int earlierCount) {
+        int selectedCount = earlierCount;
+        for (int row = firstRow; row < endRow; row++) {
             selectedRows[selectedCount] = row;
             selectedCount += testOutside(values[row], start, width) ^ flip;
         }

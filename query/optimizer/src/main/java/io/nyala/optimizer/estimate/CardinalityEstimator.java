@@ -204,6 +204,7 @@ public final class CardinalityEstimator {
                         outputs.subList(unnest.input().getOutputColumns().size(), outputs.size()), rowCount);
             }
             case Window window -> columns.addUnknown(Plans.mapList(window.calls(), WindowCall::output), rowCount);
+            case RankFilter filter when filter.isDense() -> {}
             case RankFilter filter ->
                 rowCount = Math.min(
                         rowCount,

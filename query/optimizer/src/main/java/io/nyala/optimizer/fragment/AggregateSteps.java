@@ -1,8 +1,11 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.function.aggregate.CollectingAccumulator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.estimate.CostModel;
+import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.tree.AggregateCalls;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
@@ -51,6 +54,19 @@ final class AggregateSteps {
     /** Returns the outputs of the last local step. */
     List<Column> getStateOutputs() {
         return appendStates(aggregate.keys(), states);
+    }
+
+    /** Estimates the output of the last local step. The states of a call such as a percentile hold all its input values. */
+    Estimate estimateStates(Estimate input, double groupCount) {
+        Estimate estimate = CostModel.estimateStates(input, groupCount, Estimate.estimateRowBytes(getStateOutputs()));
+        double collectedBytes = 0;
+        for (AggregateCall call : aggregate.calls()) {
+            if (AggregateCalls.getFunction(call) instanceof CollectingAccumulator.Definition function) {
+                collectedBytes += input.rowCount()
+                        * Estimate.estimateRowBytes(call.arguments().subList(0, function.collectedCount()));
+            }
+        }
+        return estimate.withRows(estimate.rowCount(), estimate.rowBytes() + collectedBytes / estimate.rowCount());
     }
 
     Aggregate createPartialStep() {

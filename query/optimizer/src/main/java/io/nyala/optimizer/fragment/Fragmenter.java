@@ -306,10 +306,9 @@ public final class Fragmenter {
             return groupPlan(aggregate.input(), aggregate.keys(), preferredKeys).addOperator(aggregate);
         }
         AggregateSteps steps = new AggregateSteps(aggregate, context.columnAllocator());
-        Estimate stateEstimate = CostModel.estimateStates(
+        Estimate stateEstimate = steps.estimateStates(
                 estimator.estimateNode(aggregate.input()),
-                estimator.estimateNode(aggregate).rowCount(),
-                Estimate.estimateRowBytes(steps.getStateOutputs()));
+                estimator.estimateNode(aggregate).rowCount());
         List<Column> hashColumns = chooseHashColumns(stateEstimate, aggregate.keys(), preferredKeys);
         Distribution states = distributeGroupingSets(aggregate.input(), steps);
         if (states == null) {

@@ -72,6 +72,7 @@ public final class KeyQueryPlanner {
     private static final double MIN_ROWS_PER_TOP_ROW = 200_000;
 
     private static final double MIN_TOP_WIDTH_RATIO = 4;
+    private static final double MAX_DICTIONARY_SIZE = 1000;
     private static final double MIN_VALUES_PER_TOP_ROW = 1000;
     private static final long SAMPLE_ROWS_PER_GROUP = 100;
     private static final double MIN_AVOIDED_GROUP_COUNT = 100_000;
@@ -165,7 +166,7 @@ public final class KeyQueryPlanner {
         PlanNode source = join.kind() == JoinKind.SINGLE
                 ? Plans.createJoin(JoinKind.SINGLE, new Values(List.of(), List.of(List.of())), join.right(), List.of())
                 : join.right();
-        if (isSupportedType(value.type()) && isRepeatable(source)) {
+        if (Predicates.hasOrderedLiterals(value.type()) && isRepeatable(source)) {
             candidates.add(new Candidate(
                     source,
                     value.type().kind() == TypeKind.VARCHAR
@@ -203,7 +204,7 @@ public final class KeyQueryPlanner {
         boolean isSelective = false;
         for (SortKey key : topN.keys()) {
             if (!scan.outputs().contains(key.column())
-                    || !isSupportedType(key.column().type())
+                    || !Predicates.hasOrderedLiterals(key.column().type())
                     || NodeExpressions.getSortColumns(keys).contains(key.column())
                     || !context.acceptsRewrite(!isSelective)) {
                 break;
@@ -218,7 +219,9 @@ public final class KeyQueryPlanner {
         SortKey key = keys.getFirst();
         PlanNode narrowScan = PruneColumns.pruneTree(Plans.selectColumns(scan, NodeExpressions.getSortColumns(keys)));
         double scanNanos = state.planCost().estimatePlan(scan);
-        if (context.acceptsRewrite(scanNanos >= MIN_TOP_WIDTH_RATIO * (QUERY_NANOS + estimateCost(narrowScan))
+        if (context.acceptsRewrite(estimateDecoding(scan)
+                        >= MIN_TOP_WIDTH_RATIO
+                                * (QUERY_NANOS + estimateDecoding((TableScan) skipProjections(narrowScan)))
                 && state.pruner().pruneScan(scan).getRowCount() >= MIN_ROWS_PER_TOP_ROW * topN.rowCount()
                 && valueCount >= MIN_VALUES_PER_TOP_ROW * topN.rowCount())) {
             candidates.add(new Candidate(
@@ -228,6 +231,22 @@ public final class KeyQueryPlanner {
                     List.of(new FilterTarget(scan, key.column(), false)),
                     scanNanos));
         }
+    }
+
+    /** Like the cost of scan, but text with few values, which files store as dictionary ids, counts as narrow. */
+    private double estimateDecoding(TableScan scan) {
+        PrunedScan files = state.pruner().pruneScan(scan);
+        double rowBytes = 0;
+        for (ScanColumn column : scan.columns()) {
+            ColumnStatistics statistics =
+                    files.getTable().getStatistics().columnsById().get(column.tableColumnId());
+            boolean hasFewValues = column.column().type().kind().isCharacter()
+                    && statistics != null
+                    && statistics.distinctCount() > 0
+                    && statistics.distinctCount() <= MAX_DICTIONARY_SIZE;
+            rowBytes += hasFewValues ? Integer.BYTES : Estimate.estimateRowBytes(List.of(column.column()));
+        }
+        return state.costModel().estimateScan(files, rowBytes);
     }
 
     /** Any groups satisfy a limit without an order, so only those of a few values of one key are computed. */
@@ -241,7 +260,7 @@ public final class KeyQueryPlanner {
         Estimate rows = state.estimator().estimateNode(scan);
         long sampleRowCount = SAMPLE_ROWS_PER_GROUP * (limit.rowCount() + 1);
         aggregate.keys().stream()
-                .filter(key -> scan.outputs().contains(key) && isSupportedType(key.type()))
+                .filter(key -> scan.outputs().contains(key) && Predicates.hasOrderedLiterals(key.type()))
                 .max(Comparator.comparingDouble(rows.columns()::getDomainSize))
                 .filter(key -> context.acceptsRewrite(Math.min(
                                 rows.rowCount() / MIN_SCAN_COST_RATIO,
@@ -316,15 +335,6 @@ public final class KeyQueryPlanner {
         TableScan lookup = ExpressionRewrites.replaceFilter(
                 scan, combineConjuncts(Plans.concatenate(splitConjuncts(scan.filter()), List.of(isMiddle))));
         return 2 * state.pruner().pruneScan(lookup).getFileCount() <= files.getFileCount();
-    }
-
-    /** These have min and max, and literals that compare as their columns do. */
-    private static boolean isSupportedType(DataType type) {
-        return switch (type.kind()) {
-            case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, TEXT, VARCHAR ->
-                true;
-            default -> false;
-        };
     }
 
     /** Whether a separate query would get the same rows from source as the statement does. */

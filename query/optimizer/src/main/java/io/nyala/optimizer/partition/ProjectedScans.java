@@ -14,10 +14,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Scans below nothing but projections. A column of such a scan that is still visible above them has passed unchanged. */
-final class ProjectedScans {
+public final class ProjectedScans {
     private ProjectedScans() {}
 
-    static @Nullable TableScan findScan(PlanNode node) {
+    public static @Nullable TableScan findScan(PlanNode node) {
         return node instanceof Project project
                 ? findScan(project.input())
                 : node instanceof TableScan scan ? scan : null;

@@ -173,7 +173,8 @@ public final class ColumnRenamer {
                         input,
                         renameColumns(filter.partitionBy()),
                         renameSortKeys(List.of(filter.key())).getFirst(),
-                        filter.maxRank());
+                        filter.maxRank(),
+                        filter.isDense());
             case Sort sort -> new Sort(input, renameSortKeys(sort.keys()));
             case TopN topN -> new TopN(input, renameSortKeys(topN.keys()), topN.rowCount());
             case TableWrite write ->

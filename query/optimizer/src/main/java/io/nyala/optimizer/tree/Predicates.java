@@ -228,4 +228,13 @@ public final class Predicates {
             default -> getStrictColumns(condition);
         };
     }
+
+    /** Whether type has min and max, and literals that compare as its columns do. */
+    public static boolean hasOrderedLiterals(DataType type) {
+        return switch (type.kind()) {
+            case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, TEXT, VARCHAR ->
+                true;
+            default -> false;
+        };
+    }
 }

@@ -1,6 +1,5 @@
-package io.nyala.function.evaluator;
+package io.nyala.function.column;
 
-import io.nyala.function.EvaluationBudget;
 import io.nyala.vector.FlatVector;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,23 +11,23 @@ import org.jspecify.annotations.Nullable;
  * loss on a large dictionary with few selected rows. If it fails or its result is large, the cause may be an unused entry, so it is
  * dropped and rows go on being evaluated singly.
  */
-final class DictionaryCache<T> {
+public final class DictionaryCache<T> {
     /** Bounds the memory of a result. A dictionary from a hash join can have millions of entries. */
     private static final int MAX_ENTRY_COUNT = 1 << 17;
 
-    private final Function<FlatVector, T> computation;
+    private final Function<FlatVector, @Nullable T> computation;
     private @Nullable FlatVector dictionary;
     private @Nullable T result;
     private long evaluatedRowCount;
     private boolean hasFailed;
 
-    DictionaryCache(Function<FlatVector, T> computation) {
+    /** @param computation returns null if it fails */
+    public DictionaryCache(Function<FlatVector, @Nullable T> computation) {
         this.computation = computation;
     }
 
     /** Returns the result for newDictionary, or null if the caller should evaluate its rowCount rows singly. */
-    @Nullable
-    T findResult(FlatVector newDictionary, int rowCount) {
+    public @Nullable T findResult(FlatVector newDictionary, int rowCount) {
         if (newDictionary != dictionary) {
             dictionary = newDictionary;
             result = null;
@@ -37,9 +36,14 @@ final class DictionaryCache<T> {
         }
         evaluatedRowCount += rowCount;
         if (result == null && !hasFailed && newDictionary.size() <= Math.min(2 * evaluatedRowCount, MAX_ENTRY_COUNT)) {
-            result = EvaluationBudget.trySpeculation(() -> computation.apply(newDictionary));
+            result = computation.apply(newDictionary);
             hasFailed = result == null;
         }
         return result;
+    }
+
+    /** Has the result computed again, since the computation has changed. */
+    public void clearResult() {
+        dictionary = null;
     }
 }
