@@ -85,10 +85,24 @@ test("an administrator sees tables, replicas and plans, with names as text", asy
   assert.match(await page.locator("pre").last().textContent(), /Scan/);
   assert.match(await page.locator("tr", { hasText: "Scan" }).textContent(), /300,000/);
   assert.equal(await page.locator(".slowest").count(), 1);
+  assert.equal(await page.getByText("nodes are missing").count(), 0);
   await page.goBack();
   await page.getByRole("link", { name: "GROUP BY part" }).waitFor();
   assert.equal(await page.getByLabel("Filter").inputValue(), "group by part");
   assert.equal(await page.locator("tbody tr").count(), 1);
+});
+
+test("a statement that did not wait for a node says that figures are missing", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#queries`, "admin", ADMIN_PASSWORD);
+  await page.getByRole("link", { name: "GROUP BY part" }).waitFor();
+  await page.route("**/api/page", async (route) => {
+    const answer = await (await route.fetch()).json();
+    answer.content.unreported_node_count += 1;
+    await route.fulfill({ json: answer });
+  });
+  await page.getByRole("link", { name: "GROUP BY part" }).click();
+  await awaitText(page, /The final figures of 1 of \d nodes are missing/, "query-incomplete");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a table shows its columns, replication and partitions", async (context) => {

@@ -36,6 +36,12 @@ final class QueryPage {
         }
         if (profile != null) {
             fields.put(
+                    "unreported_node_count",
+                    profile.nodeCount()
+                            - profile.nodes().stream()
+                                    .filter(QueryPage::hasFinalFigures)
+                                    .count());
+            fields.put(
                     "timeline",
                     profile.nodes().stream()
                             .flatMap(QueryPage::describeFragments)
@@ -68,6 +74,11 @@ final class QueryPage {
             }
         }
         return steps;
+    }
+
+    private static boolean hasFinalFigures(AttemptProfile.NodeProfile node) {
+        return node.statistics().getFragmentsCount() > 0
+                && node.statistics().getFragmentsList().stream().allMatch(fragment -> fragment.getEndNanos() > 0);
     }
 
     private static long sumNanos(List<OperatorProfile> operators) {

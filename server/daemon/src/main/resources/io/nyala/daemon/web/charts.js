@@ -37,11 +37,15 @@ export function createLineChart(points, series, formatValue) {
       formatTime(points[index].seconds * 1000),
     ),
   );
-  const lines = series.toReversed().map(([key, , className]) => {
+  const lines = series.toReversed().flatMap(([key, , className]) => {
     const commands = points.map((point, index) =>
       key in point ? `${points[index - 1]?.[key] === undefined ? "M" : "L"}${getX(index)} ${getY(point[key])}h0` : "",
     );
-    return createElement("path", { class: `series ${className}`, d: commands.join("") });
+    const isolatedCommands = commands.filter((command, index) => command.startsWith("M") && !commands[index + 1]);
+    return [
+      createElement("path", { class: `series ${className}`, d: commands.join("") }),
+      createElement("path", { class: `series isolated ${className}`, d: isolatedCommands.join("") }),
+    ];
   });
   return [
     createLegend(series.map(([, label, className]) => [className, label])),

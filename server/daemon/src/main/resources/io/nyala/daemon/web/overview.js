@@ -118,7 +118,7 @@ export function renderOverview(overview) {
       ),
     ),
     dom.createCard(
-      "Workers",
+      `Workers: all ${workers.length}, those with problems first`,
       dom.createElement("div", { class: "cells" }, cells),
       dom.createElement(
         "div",

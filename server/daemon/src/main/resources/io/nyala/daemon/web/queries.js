@@ -56,6 +56,14 @@ function createOperatorTable(steps) {
   return dom.createTable(columns, steps, "");
 }
 
+function describeUnreportedNodes(query) {
+  const cause = query.backup_scan_count ? "Other workers also scanned their files" : "The result did not wait for them";
+  return dom.createLabel(
+    "warning",
+    `The final figures of ${query.unreported_node_count} of ${query.node_count} nodes are missing. ${cause}.`,
+  );
+}
+
 export function renderQueries(queries) {
   const columns = [
     ["Start", (query) => dom.formatTime(query.start_time / 1000), "optional"],
@@ -105,6 +113,7 @@ export function renderQuery(query) {
     query.plan &&
       dom.createCard(
         query.state === "finished" ? "Operators" : "Operators, at the last sample",
+        query.state === "finished" && query.unreported_node_count > 0 && describeUnreportedNodes(query),
         createOperatorTable(query.plan),
       ),
     query.timeline?.length > 0 &&

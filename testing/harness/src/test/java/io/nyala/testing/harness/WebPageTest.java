@@ -39,7 +39,8 @@ class WebPageTest {
         cluster.executeSql(1, "CREATE TABLE \"<b>cargo</b>\" (id bigint, part bigint) PARTITIONED BY (part)");
         cluster.executeSql(
                 1, "INSERT INTO \"<b>cargo</b>\" SELECT id, id % 12 FROM generate_series(1, 300000) AS series (id)");
-        cluster.executeSql(1, "SELECT count(DISTINCT id) FROM \"<b>cargo</b>\" GROUP BY part");
+        // A worker that a backup scan replaces reports no figures.
+        cluster.executeSql(1, "SET hedging = off; SELECT count(DISTINCT id) FROM \"<b>cargo</b>\" GROUP BY part");
     }
 
     @AfterAll
