@@ -107,6 +107,13 @@ final class PackedBounds implements ColumnBounds {
     }
 
     private void findFilesWithoutColumn(TableMetadata table, Manifest manifest, int columnId) {
+        if (fileCount > 0 && manifest.hasOneColumnMapping()) {
+            filesWithoutColumn.set(
+                    0,
+                    fileCount,
+                    table.getColumnMapping(manifest.getColumnMappingId(0)).findName(columnId) == null);
+            return;
+        }
         int mappingId = -1;
         boolean lacksColumn = false;
         for (int index = 0; index < fileCount; index++) {

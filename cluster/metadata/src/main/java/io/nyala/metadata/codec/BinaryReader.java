@@ -40,6 +40,7 @@ public final class BinaryReader {
         input = bytes.newCodedInput();
     }
 
+    /** Copies bytes whole if it is a direct buffer, so pass only the range that is read. */
     public BinaryReader(ByteBuffer bytes) {
         input = CodedInputStream.newInstance(bytes);
     }

@@ -36,6 +36,11 @@ public interface Manifest {
 
     int getColumnMappingId(int fileIndex);
 
+    /** Whether all files are known to have the same column mapping. */
+    default boolean hasOneColumnMapping() {
+        return false;
+    }
+
     /** Returns null if no file has an attribute with tag. */
     default @Nullable AttributeColumn findAttribute(int tag) {
         return findAttributes(tag, 1)[0];

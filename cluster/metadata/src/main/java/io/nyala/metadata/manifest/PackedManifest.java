@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a manifest in place, in the layout that ManifestWriter describes. */
 public final class PackedManifest implements Manifest {
+    private static final int MAX_VARINT_BYTES = 10;
+
     private final ByteBuffer buffer;
     private final int fileCount;
     private final long totalRowCount;
@@ -42,8 +44,10 @@ public final class PackedManifest implements Manifest {
 
     public PackedManifest(Blob blob) {
         buffer = blob.getContent();
-        BinaryReader header = new BinaryReader(buffer);
-        headerEnd = header.readInt() + header.getPosition();
+        BinaryReader prefix = new BinaryReader(buffer.slice(0, Math.min(MAX_VARINT_BYTES, buffer.limit())));
+        int headerBytes = prefix.readInt();
+        BinaryReader header = new BinaryReader(buffer.slice(prefix.getPosition(), headerBytes));
+        headerEnd = prefix.getPosition() + headerBytes;
         columnsEnd = headerEnd;
         fileCount = header.readInt();
         totalRowCount = header.readLong();
@@ -58,7 +62,7 @@ public final class PackedManifest implements Manifest {
         for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
             keys[keyIndex] = new KeyColumn(header);
         }
-        attributeHeaderOffset = header.getPosition();
+        attributeHeaderOffset = prefix.getPosition() + header.getPosition();
     }
 
     @Override
@@ -141,6 +145,11 @@ public final class PackedManifest implements Manifest {
     @Override
     public int getColumnMappingId(int fileIndex) {
         return (int) mappingIds.getValue(fileIndex);
+    }
+
+    @Override
+    public boolean hasOneColumnMapping() {
+        return mappingIds.width() == 0;
     }
 
     @Override
@@ -271,9 +280,8 @@ public final class PackedManifest implements Manifest {
             if (values == null) {
                 values = dictionarySize == 1
                         ? Collections.singletonList(minimum)
-                        : new BinaryReader(buffer.duplicate()
-                                        .position(columnsEnd + dictionaryOffset)
-                                        .slice())
+                        : new BinaryReader(
+                                        buffer.slice(columnsEnd + dictionaryOffset, dictionaryBytes - dictionaryOffset))
                                 .readValues();
                 dictionary = values;
             }
