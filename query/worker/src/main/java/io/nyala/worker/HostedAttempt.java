@@ -75,8 +75,8 @@ final class HostedAttempt implements StreamListener {
     @GuardedBy("this")
     private boolean isProfiled;
 
-    @GuardedBy("this")
-    private boolean isEnded;
+    /** Written under the lock. */
+    private volatile boolean isEnded;
 
     @GuardedBy("this")
     private @Nullable QueryHandle handle;
@@ -137,7 +137,8 @@ final class HostedAttempt implements StreamListener {
 
     /** Stops without a report. */
     void cancelAttempt() {
-        if (markEnded()) {
+        // The last report wakes the coordinator's thread, which calls this while the reporter still holds the lock.
+        if (!isEnded && markEnded()) {
             releaseResources();
         }
     }
