@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Traversals of plan trees. */
+/** Traversals of plan trees. They avoid lists for a Unary node, since most planning runs before the JIT has optimized it. */
 public final class PlanTraversal {
     private PlanTraversal() {}
 
@@ -49,6 +49,10 @@ public final class PlanTraversal {
     /** Calls visitor on every node in pre-order. */
     public static void visitNodes(PlanNode root, Consumer<PlanNode> visitor) {
         visitor.accept(root);
+        if (root instanceof PlanNode.Unary unary) {
+            visitNodes(unary.input(), visitor);
+            return;
+        }
         for (PlanNode input : root.getInputs()) {
             visitNodes(input, visitor);
         }
@@ -57,6 +61,9 @@ public final class PlanTraversal {
     public static boolean containsNode(PlanNode root, Predicate<PlanNode> predicate) {
         if (predicate.test(root)) {
             return true;
+        }
+        if (root instanceof PlanNode.Unary unary) {
+            return containsNode(unary.input(), predicate);
         }
         for (PlanNode input : root.getInputs()) {
             if (containsNode(input, predicate)) {
@@ -68,11 +75,18 @@ public final class PlanTraversal {
 
     /** Applies rewriter to every node, inputs first. Unchanged subtrees keep their identity. */
     public static PlanNode rewriteBottomUp(PlanNode root, UnaryOperator<PlanNode> rewriter) {
-        return rewriter.apply(rewriteInputs(root, input -> rewriteBottomUp(input, rewriter)));
+        if (root instanceof PlanNode.Unary unary) {
+            return rewriter.apply(replaceInput(unary, rewriteBottomUp(unary.input(), rewriter)));
+        }
+        return rewriter.apply(
+                root instanceof TableScan ? root : rewriteInputs(root, input -> rewriteBottomUp(input, rewriter)));
     }
 
     /** Applies rewriter to the direct inputs, in order. Returns node itself if none changes. */
     public static PlanNode rewriteInputs(PlanNode node, UnaryOperator<PlanNode> rewriter) {
+        if (node instanceof PlanNode.Unary unary) {
+            return replaceInput(unary, rewriter.apply(unary.input()));
+        }
         List<PlanNode> inputs = node.getInputs();
         List<PlanNode> rewrittenInputs = new ArrayList<>(inputs.size());
         boolean isChanged = false;

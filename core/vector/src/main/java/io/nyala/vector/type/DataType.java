@@ -183,6 +183,24 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
     }
 
     /** Returns the name that PostgreSQL's format_type prints, or the syntax of a nested type. */
+    // The generated methods are slow until C2 has compiled them, and planning compares types constantly.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof DataType type
+                        && kind == type.kind
+                        && precision == type.precision
+                        && scale == type.scale
+                        && children.equals(type.children)
+                        && fieldNames.equals(type.fieldNames));
+    }
+
+    @Override
+    public int hashCode() {
+        return ((kind.hashCode() * 31 + precision) * 31 + scale) * 31
+                + (children.isEmpty() ? 0 : children.hashCode() + fieldNames.hashCode());
+    }
+
     @Override
     public String toString() {
         if (kind == TypeKind.ARRAY) {

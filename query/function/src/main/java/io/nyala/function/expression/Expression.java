@@ -2,6 +2,7 @@ package io.nyala.function.expression;
 
 import io.nyala.vector.type.DataType;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,19 @@ public sealed interface Expression {
     record Literal(@Nullable Object value, DataType type) implements Expression {
         public static final Literal TRUE = new Literal(true, DataType.BOOLEAN);
         public static final Literal FALSE = new Literal(false, DataType.BOOLEAN);
+
+        @Override
+        public int hashCode() {
+            return 31 * Objects.hashCode(value) + type.hashCode();
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return this == other
+                    || (other instanceof Literal literal
+                            && Objects.equals(value, literal.value)
+                            && type.equals(literal.type));
+        }
     }
 
     /** A function or operator. The name and the argument types identify its implementation on every node. */

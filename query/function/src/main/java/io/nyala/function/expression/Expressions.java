@@ -17,6 +17,9 @@ public final class Expressions {
 
     /** Applies rewriter to every node, operands first. Unchanged subtrees keep their identity. */
     public static Expression rewriteBottomUp(Expression expression, UnaryOperator<Expression> rewriter) {
+        if (expression instanceof Column || expression instanceof Literal) {
+            return rewriter.apply(expression);
+        }
         List<Expression> children = expression.getChildren();
         List<Expression> rewrittenChildren = new ArrayList<>(children.size());
         boolean isChanged = false;
@@ -46,6 +49,7 @@ public final class Expressions {
     public static void collectColumns(Expression expression, Set<Column> columns) {
         if (expression instanceof Column column) {
             columns.add(column);
+            return;
         }
         for (Expression child : expression.getChildren()) {
             collectColumns(child, columns);
@@ -63,11 +67,13 @@ public final class Expressions {
     /** Flattens nested ANDs. TRUE has no conjuncts. */
     public static List<Expression> splitConjuncts(Expression condition) {
         if (condition instanceof And and) {
-            return and.operands().stream()
-                    .flatMap(operand -> splitConjuncts(operand).stream())
-                    .toList();
+            List<Expression> conjuncts = new ArrayList<>();
+            for (Expression operand : and.operands()) {
+                conjuncts.addAll(splitConjuncts(operand));
+            }
+            return List.copyOf(conjuncts);
         }
-        return condition.equals(Literal.TRUE) ? List.of() : List.of(condition);
+        return Literal.TRUE.equals(condition) ? List.of() : List.of(condition);
     }
 
     public static Expression combineConjuncts(List<Expression> conjuncts) {

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +56,7 @@ public final class PartitionPruner {
     private final Map<Long, TableMetadata> tablesById = new HashMap<>();
     private final Map<CacheKey, PrunedScan> partitionsByKeyConjuncts = new HashMap<>();
     private final Map<CacheKey, PrunedScan> filesByConjuncts = new HashMap<>();
+    private final IdentityHashMap<TableScan, PrunedScan> filesByScan = new IdentityHashMap<>();
     private final Map<RangesKey, ScanRanges> rangesByColumn = new HashMap<>();
     private final Map<Column, SortKey> preferredOrders = new HashMap<>();
 
@@ -63,6 +65,15 @@ public final class PartitionPruner {
     }
 
     public PrunedScan pruneScan(TableScan scan) {
+        PrunedScan files = filesByScan.get(scan);
+        if (files == null) {
+            files = pruneByConjuncts(scan);
+            filesByScan.put(scan, files);
+        }
+        return files;
+    }
+
+    private PrunedScan pruneByConjuncts(TableScan scan) {
         return filesByConjuncts.computeIfAbsent(new CacheKey(scan.tableId(), splitConjuncts(scan.filter())), _ -> {
             PrunedScan partitions = prunePartitions(scan);
             return partitions.getRowConjuncts(scan).isEmpty() || !context.isEnabled(OptionalRule.PRUNE_PARTITIONS)

@@ -41,10 +41,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The order of the rules. docs/planning.md describes each of them. */
 final class OptimizerPasses {
-    /** @param ruleSwitch null for a rule that cannot be disabled */
-    record Pass(@Nullable OptionalRule ruleSwitch, Function<PlanningState, OptimizerRule> ruleFactory) {}
+    /**
+     * @param ruleSwitch null for a rule that cannot be disabled
+     * @param features if there are any, the pass runs only on a plan that has one of them
+     */
+    record Pass(
+            @Nullable OptionalRule ruleSwitch,
+            Function<PlanningState, OptimizerRule> ruleFactory,
+            List<PlanFeature> features) {
+        Pass requireAny(PlanFeature... requiredFeatures) {
+            return new Pass(ruleSwitch, ruleFactory, List.of(requiredFeatures));
+        }
+    }
 
-    /** What a plan must contain for a phase to run. Skipping phases keeps the planning of simple queries short. */
+    /** What a plan must contain for a phase to run. */
     enum Trigger {
         ALWAYS,
         /** Two scans of one table in the analyzer's plan, if subplans may be shared. */
@@ -77,7 +87,7 @@ final class OptimizerPasses {
             Trigger.ALWAYS,
             runIfEnabled(OptionalRule.SPLIT_NUMERIC_SCALES, state -> new SplitNumericScales(state.getAllocator())),
             SEPARATE_REPEATED_PLANS,
-            runAlways(_ -> new FixRecursionColumns()),
+            runAlways(_ -> new FixRecursionColumns()).requireAny(PlanFeature.RECURSION),
             runAlways(state -> new InheritInputOrder(state.getAllocator()))));
 
     /** The rules that need no estimates. */
@@ -97,7 +107,8 @@ final class OptimizerPasses {
                     Trigger.ALWAYS,
                     SIMPLIFY_EXPRESSIONS,
                     PUSH_PREDICATES,
-                    runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldExtremes(state.pruner()))),
+                    runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldExtremes(state.pruner()))
+                            .requireAny(PlanFeature.AGGREGATE_WITHOUT_KEYS)),
             createPhase(
                     Trigger.SUBQUERY,
                     runIfEnabled(
@@ -110,16 +121,18 @@ final class OptimizerPasses {
             createPhase(
                     Trigger.JOIN_OR_BARRIER,
                     runIfEnabled(
-                            OptionalRule.PUSH_PREDICATES,
-                            state -> new SimplifyOuterJoins(state.getEvaluationContext())),
+                                    OptionalRule.PUSH_PREDICATES,
+                                    state -> new SimplifyOuterJoins(state.getEvaluationContext()))
+                            .requireAny(PlanFeature.NON_INNER_JOIN),
                     PUSH_PREDICATES,
                     runIfEnabled(
-                            OptionalRule.PUSH_PREDICATES,
-                            state -> new FilterSharedPlans(state.sharedPlans(), state.getEvaluationContext())),
+                                    OptionalRule.PUSH_PREDICATES,
+                                    state -> new FilterSharedPlans(state.sharedPlans(), state.getEvaluationContext()))
+                            .requireAny(PlanFeature.SHARED_SCAN),
                     INFER_PREDICATES),
             createPhase(
                     Trigger.ALWAYS,
-                    runAlways(_ -> new RemoveUnusedSorts()),
+                    runAlways(_ -> new RemoveUnusedSorts()).requireAny(PlanFeature.SORT),
                     runIfEnabled(OptionalRule.FACTOR_SUMS, state -> new FactorSums(state.getAllocator())),
                     runIfEnabled(
                             OptionalRule.REMOVE_REDUNDANT_OPERATORS,
@@ -132,23 +145,32 @@ final class OptimizerPasses {
             createPhase(Trigger.REPEATED_TABLE, runAlways(ShareEqualSubplans::new)),
             createPhase(Trigger.JOIN_OR_EXPAND, PRUNE_COLUMNS, runAlways(PlanJoins::new)),
             createPhase(
-                    Trigger.ALWAYS, runIfEnabled(OptionalRule.SPLIT_DISTINCT_AGGREGATES, SplitDistinctAggregates::new)),
+                    Trigger.ALWAYS,
+                    runIfEnabled(OptionalRule.SPLIT_DISTINCT_AGGREGATES, SplitDistinctAggregates::new)
+                            .requireAny(PlanFeature.DISTINCT_CALL)),
             createPhase(
                     Trigger.JOIN_OR_EXPAND,
-                    runIfEnabled(OptionalRule.CASCADE_GROUPING_SETS, CascadeGroupingSets::new),
+                    runIfEnabled(OptionalRule.CASCADE_GROUPING_SETS, CascadeGroupingSets::new)
+                            .requireAny(PlanFeature.EXPAND),
                     runIfEnabled(OptionalRule.AGGREGATE_EAGERLY, AggregateEagerly::new),
                     runIfEnabled(OptionalRule.CHOOSE_BUILD_SIDES, ChooseBuildSides::new),
-                    runIfEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES, DeduplicateBuildSides::new),
-                    runIfEnabled(OptionalRule.REDUCE_ASOF_INPUTS, ReduceAsofInputs::new)),
+                    runIfEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES, DeduplicateBuildSides::new)
+                            .requireAny(PlanFeature.NON_INNER_JOIN),
+                    runIfEnabled(OptionalRule.REDUCE_ASOF_INPUTS, ReduceAsofInputs::new)
+                            .requireAny(PlanFeature.NON_INNER_JOIN)),
             createPhase(
                     Trigger.ALWAYS,
-                    runIfEnabled(OptionalRule.PUSH_LIMITS, state -> new PushLimits(state.context())),
-                    runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new PruneTopFiles(state.pruner())),
+                    runIfEnabled(OptionalRule.PUSH_LIMITS, state -> new PushLimits(state.context()))
+                            .requireAny(PlanFeature.LIMIT),
+                    runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new PruneTopFiles(state.pruner()))
+                            .requireAny(PlanFeature.TOP_N),
                     PRUNE_COLUMNS,
                     MERGE_PROJECTIONS,
-                    runIfEnabled(OptionalRule.FILTER_RANKS_EARLY, FilterRanksEarly::new),
+                    runIfEnabled(OptionalRule.FILTER_RANKS_EARLY, FilterRanksEarly::new)
+                            .requireAny(PlanFeature.FILTER, PlanFeature.TOP_N),
                     // Last, because it assigns estimates to node objects, and a rebuilt node would lose its estimate.
-                    runIfEnabled(OptionalRule.REDUCE_PROBE_SIDES, ReduceProbeSides::new)));
+                    runIfEnabled(OptionalRule.REDUCE_PROBE_SIDES, ReduceProbeSides::new)
+                            .requireAny(PlanFeature.JOIN)));
 
     /** Rules that read neither statistics nor file lists, for an EXPLAIN that must reveal nothing about the data. */
     static final List<Phase> DATA_INDEPENDENT = List.of(createPhase(
@@ -167,10 +189,10 @@ final class OptimizerPasses {
     }
 
     private static Pass runAlways(Function<PlanningState, OptimizerRule> ruleFactory) {
-        return new Pass(null, ruleFactory);
+        return new Pass(null, ruleFactory, List.of());
     }
 
     private static Pass runIfEnabled(OptionalRule ruleSwitch, Function<PlanningState, OptimizerRule> ruleFactory) {
-        return new Pass(ruleSwitch, ruleFactory);
+        return new Pass(ruleSwitch, ruleFactory, List.of());
     }
 }

@@ -16,19 +16,14 @@ import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.DependentJoin;
-import io.nyala.plan.PlanNode.Expand;
-import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Project;
-import io.nyala.plan.PlanNode.SecurityBarrier;
-import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanPrinter;
-import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Runs OptimizerPasses on the analyzer's plan, and splits the result into fragments. With -ea, it validates each step. */
 public final class QueryPlanner {
@@ -36,6 +31,9 @@ public final class QueryPlanner {
     private final PlanningState state;
     private PlanNode plan;
     private boolean hasRepeatedTable;
+
+    /** The features of plan, or null if they have not been computed since it changed. */
+    private @Nullable Set<PlanFeature> features;
 
     private QueryPlanner(PlanNode root, PlanningContext context) {
         this.context = context;
@@ -98,11 +96,13 @@ public final class QueryPlanner {
 
     private void runPass(Pass pass) {
         OptionalRule ruleSwitch = pass.ruleSwitch();
-        if (ruleSwitch == null || context.isEnabled(ruleSwitch)) {
+        if ((ruleSwitch == null || context.isEnabled(ruleSwitch))
+                && (pass.features().isEmpty() || hasAnyFeature(pass.features()))) {
             context.checkCancellation();
             OptimizerRule rule = pass.ruleFactory().apply(state);
             PlanNode original = plan;
             plan = rule.rewriteStatement(plan, state.sharedPlans());
+            features = plan == original ? features : null;
             assert PlanValidator.validateRewrite(rule, original, plan, state.sharedPlans());
         }
     }
@@ -112,15 +112,15 @@ public final class QueryPlanner {
             case ALWAYS -> true;
             case REPEATED_TABLE -> hasRepeatedTable;
             case NO_REPEATED_TABLE -> !hasRepeatedTable;
-            case SUBQUERY -> containsNode(node -> node instanceof DependentJoin);
-            case EXPAND -> containsNode(node -> node instanceof Expand);
-            case JOIN_OR_BARRIER -> containsNode(node -> node instanceof Join || node instanceof SecurityBarrier);
-            case JOIN_OR_EXPAND -> containsNode(node -> node instanceof Join || node instanceof Expand);
+            case SUBQUERY -> hasAnyFeature(List.of(PlanFeature.SUBQUERY));
+            case EXPAND -> hasAnyFeature(List.of(PlanFeature.EXPAND));
+            case JOIN_OR_BARRIER -> hasAnyFeature(List.of(PlanFeature.JOIN, PlanFeature.BARRIER));
+            case JOIN_OR_EXPAND -> hasAnyFeature(List.of(PlanFeature.JOIN, PlanFeature.EXPAND));
         };
     }
 
-    /** A shared plan is assumed to contain a match. */
-    private boolean containsNode(Predicate<PlanNode> predicate) {
-        return PlanTraversal.containsNode(plan, node -> predicate.test(node) || node instanceof SharedScan);
+    private boolean hasAnyFeature(List<PlanFeature> candidates) {
+        features = features == null ? PlanFeature.findFeatures(plan) : features;
+        return !Collections.disjoint(features, candidates);
     }
 }

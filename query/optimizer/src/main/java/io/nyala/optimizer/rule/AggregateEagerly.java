@@ -43,6 +43,9 @@ public final class AggregateEagerly implements OptimizerRule {
     /** The costs ignore runtime filters, which favor the original plan, so a rewrite must save more than noise. */
     private static final double MAX_COST_RATIO = 0.75;
 
+    /** The search would take about as long as a rewrite of a cheaper plan can save. */
+    private static final double MIN_PLAN_NANOS = 5e6;
+
     /** A lower aggregate is considered only if it keeps at most this share of its input rows. */
     private static final double MAX_GROUP_SHARE = 0.5;
 
@@ -98,6 +101,9 @@ public final class AggregateEagerly implements OptimizerRule {
         }
 
         PlanNode findBestPlan() {
+            if (!context.acceptsRewrite(planCost.estimatePlan(aggregate) >= MIN_PLAN_NANOS)) {
+                return aggregate;
+            }
             Set<Column> arguments = AggregateCalls.getInputColumns(aggregate.calls());
             visitPosition(new Position(
                     List.of(aggregate.input()),
