@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which large queries run on one worker. A permit stands for a query's estimated state; it reserves no memory.
@@ -27,17 +27,26 @@ final class PermitQueue {
     private static final long BASE_PERMIT_BYTES = 16 << 20;
     private static final long PERMIT_BYTES_PER_THREAD = 4 << 20;
 
+    private static final int MIN_PARALLEL_COUNT = 4;
+    private static final long STATE_BYTES_PER_PARALLEL_QUERY = 48 << 20;
+
     private record Share(int roleId, int sizeClass) {}
+
+    private record Usage(int permitCount, long stateBytes) {
+        static final Usage NONE = new Usage(0, 0);
+    }
 
     private static final class Permit {
         final Share share;
         final long byteCount;
+        final long stateBytes;
         final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
         int holderCount;
 
-        Permit(Share share, long byteCount) {
+        Permit(Share share, long byteCount, long stateBytes) {
             this.share = share;
             this.byteCount = byteCount;
+            this.stateBytes = stateBytes;
         }
     }
 
@@ -45,6 +54,8 @@ final class PermitQueue {
 
     /** What a query holds besides its state: pre-aggregation tables, exchange buffers and batches in flight. */
     private final long bufferBytes;
+    /** The number of large queries that keeps all threads busy. */
+    private final int parallelCount;
 
     @GuardedBy("this")
     private final Map<Long, Permit> permitsById = new HashMap<>();
@@ -56,13 +67,14 @@ final class PermitQueue {
     private final Map<Integer, Integer> countsByRoleId = new HashMap<>();
 
     @GuardedBy("this")
-    private final Map<Share, Integer> countsByShare = new HashMap<>();
+    private final Map<Share, Usage> usagesByShare = new HashMap<>();
 
     @GuardedBy("this")
     private long grantedBytes;
 
     PermitQueue(long capacityBytes, int threadCount) {
         this.capacityBytes = capacityBytes;
+        parallelCount = Math.max(MIN_PARALLEL_COUNT, threadCount);
         bufferBytes =
                 Math.min(BASE_PERMIT_BYTES + PERMIT_BYTES_PER_THREAD * threadCount, capacityBytes / MIN_PERMIT_DIVISOR);
     }
@@ -116,7 +128,8 @@ final class PermitQueue {
         long byteCount = resources.getAdmission() == Admission.EXCLUSIVE
                 ? capacityBytes
                 : bufferBytes + Math.min(stateBytes, capacityBytes / MAX_PERMIT_DIVISOR - bufferBytes);
-        Permit permit = new Permit(new Share(resources.getRoleId(), resources.getSizeClass()), byteCount);
+        Permit permit = new Permit(
+                new Share(resources.getRoleId(), resources.getSizeClass()), byteCount, Math.min(stateBytes, byteCount));
         permitsById.put(resources.getPermitId(), permit);
         waiters.add(permit);
         return permit;
@@ -125,14 +138,8 @@ final class PermitQueue {
     /** No waiter overtakes the one that is next, so small permits cannot starve a large one of the same share. */
     @GuardedBy("this")
     private void grantWaiters(List<Permit> granted) {
-        Map<Integer, Integer> roleCounts = countsByRoleId;
-        Map<Share, Integer> shareCounts = countsByShare;
-        Comparator<Permit> order = Comparator.<Permit>comparingInt(
-                        permit -> roleCounts.getOrDefault(permit.share.roleId(), 0))
-                .thenComparingInt(permit -> shareCounts.getOrDefault(permit.share, 0));
-        while (!waiters.isEmpty()) {
-            Permit next = Collections.min(waiters, order);
-            long limitBytes = countsByShare.containsKey(next.share)
+        for (Permit next = findNextWaiter(); next != null; next = findNextWaiter()) {
+            long limitBytes = usagesByShare.containsKey(next.share)
                     ? capacityBytes - capacityBytes / MAX_PERMIT_DIVISOR
                     : capacityBytes;
             if (grantedBytes + next.byteCount > limitBytes) {
@@ -140,6 +147,27 @@ final class PermitQueue {
             }
             grantPermit(next, granted);
         }
+    }
+
+    @GuardedBy("this")
+    private @Nullable Permit findNextWaiter() {
+        Map<Integer, Integer> roleCounts = countsByRoleId;
+        Map<Share, Usage> usages = usagesByShare;
+        return waiters.stream()
+                .filter(permit -> !isSaturated(usages.getOrDefault(permit.share, Usage.NONE)))
+                .min(Comparator.<Permit>comparingInt(permit -> roleCounts.getOrDefault(permit.share.roleId(), 0))
+                        .thenComparingInt(permit ->
+                                usages.getOrDefault(permit.share, Usage.NONE).permitCount()))
+                .orElse(null);
+    }
+
+    /**
+     * Whether a further query of a share with usage would add live data, which lengthens every collection, but no
+     * throughput. Other shares overtake such a query. See journal/admission.md.
+     */
+    private boolean isSaturated(Usage usage) {
+        return usage.permitCount() >= parallelCount
+                && usage.stateBytes() >= parallelCount * STATE_BYTES_PER_PARALLEL_QUERY;
     }
 
     @GuardedBy("this")
@@ -154,6 +182,13 @@ final class PermitQueue {
         grantedBytes += delta * permit.byteCount;
         BinaryOperator<Integer> addOrRemove = (left, right) -> left + right == 0 ? null : left + right;
         countsByRoleId.merge(permit.share.roleId(), delta, addOrRemove);
-        countsByShare.merge(permit.share, delta, addOrRemove);
+        Usage usage = usagesByShare.getOrDefault(permit.share, Usage.NONE);
+        if (usage.permitCount() + delta == 0) {
+            usagesByShare.remove(permit.share);
+        } else {
+            usagesByShare.put(
+                    permit.share,
+                    new Usage(usage.permitCount() + delta, usage.stateBytes() + delta * permit.stateBytes));
+        }
     }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PermitQueueTest {
     private static final long CAPACITY_BYTES = 1200 << 20;
 
-    private final PermitQueue queue = new PermitQueue(CAPACITY_BYTES, 21);
+    private PermitQueue queue = new PermitQueue(CAPACITY_BYTES, 21);
     /** The index of each future is its permit id. */
     private final List<CompletableFuture<Void>> grants = new ArrayList<>();
 
@@ -37,6 +37,19 @@ class PermitQueueTest {
 
         assertThat(acquirePermit(roleId, sizeClass, Long.MAX_VALUE, Admission.RESERVED))
                 .isDone();
+    }
+
+    @Test
+    void aLargePoolRunsFewQueriesOfOneShareAndLetsOtherSharesOvertake() {
+        queue = new PermitQueue(15L << 30, 4);
+        IntStream.range(0, 64).forEach(_ -> acquirePermit(1, 8, 32 << 20, Admission.RESERVED));
+        assertThat(queue.getGrantedCount()).isEqualTo(6);
+
+        IntStream.range(0, 10).forEach(_ -> acquirePermit(1, 7, 0, Admission.RESERVED));
+        assertThat(queue.getGrantedCount()).isEqualTo(16);
+        queue.releasePermit(0);
+        assertThat(grants.get(6)).isDone();
+        assertThat(grants.get(7)).isNotDone();
     }
 
     @Test

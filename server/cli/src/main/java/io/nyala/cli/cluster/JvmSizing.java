@@ -32,15 +32,16 @@ record JvmSizing(int processorCount, long memoryBytes) {
     /** A full collection of a larger heap can pause a worker until it is declared dead. See journal/memory-budget.md. */
     private static final long MAX_STOP_THE_WORLD_HEAP_BYTES = 4L << 30;
 
-    /** From this size on, a worker's heap is tuned for speed instead of a small footprint. */
-    private static final long MIN_THROUGHPUT_HEAP_BYTES = 2L << 30;
-
     /**
-     * The part of an explicitly sized heap that a worker touches at start and keeps, as `nyala worker` does. Touching pages
-     * inside a collection lengthens its pause. See journal/admission.md.
+     * From this size on, a worker with several processors uses G1, since each full collection delays short queries by about
+     * 100 ms. A smaller heap cannot afford the space that G1 wastes around large arrays. See journal/admission.md.
      */
-    private static final long RESERVED_HEAP_BYTES = 1L << 30;
-
+    private static final long MIN_G1_HEAP_BYTES = 1L << 30;
+    /**
+     * Up to this size, G1 marks the heap several times a second under load. A worker touches such a heap at start if the
+     * user has chosen it, since touching pages inside a collection lengthens its pause.
+     */
+    private static final long MAX_SMALL_HEAP_BYTES = 2L << 30;
     /** All workers together reserve at most this part of the machine's memory. */
     private static final int RESERVED_MEMORY_DIVISOR = 8;
 
@@ -72,38 +73,55 @@ record JvmSizing(int processorCount, long memoryBytes) {
         long initialHeapBytes =
                 role == NodeRole.WORKER && nodeProcessorCount > 1 ? heapBytes / 4 : Math.min(heapBytes, 64 * MIB);
         boolean reservesHeap = role == NodeRole.WORKER
-                && cluster.heapBytes() >= RESERVED_HEAP_BYTES
-                && workerCount * RESERVED_HEAP_BYTES <= memoryBytes / RESERVED_MEMORY_DIVISOR
-                && initialHeapBytes <= RESERVED_HEAP_BYTES;
+                && cluster.heapBytes() >= MIN_G1_HEAP_BYTES
+                && heapBytes <= MAX_SMALL_HEAP_BYTES
+                && workerCount * heapBytes <= memoryBytes / RESERVED_MEMORY_DIVISOR;
+        boolean usesG1 = heapBytes > MAX_STOP_THE_WORLD_HEAP_BYTES
+                || (role == NodeRole.WORKER && nodeProcessorCount > 1 && heapBytes >= MIN_G1_HEAP_BYTES);
         // Every worker compiles the same methods, so in a dense cluster C2 costs more processor time than it saves.
         int compilerLevel = role == NodeRole.WORKER && isDense ? 1 : 4;
         List<String> options = new ArrayList<>(List.of(
                 "-XX:ActiveProcessorCount=" + nodeProcessorCount,
-                chooseCollector(heapBytes, nodeProcessorCount),
                 "-Xmx" + heapBytes / MIB + "m",
-                "-Xms" + (reservesHeap ? RESERVED_HEAP_BYTES : initialHeapBytes) / MIB + "m",
+                "-Xms" + (reservesHeap ? heapBytes : initialHeapBytes) / MIB + "m",
                 "-XX:MaxDirectMemorySize=" + Math.max(heapBytes / 2, 256 * MIB) / MIB + "m",
                 "-XX:ReservedCodeCacheSize=" + (heapBytes < 1024 * MIB ? 96 : 240) + "m",
                 "-XX:TieredStopAtLevel=" + compilerLevel,
                 "-Djdk.virtualThreadScheduler.maxPoolSize=" + (nodeProcessorCount + SPARE_CARRIER_COUNT)));
+        if (usesG1) {
+            options.addAll(createG1Options(heapBytes));
+        } else {
+            options.add(nodeProcessorCount > 1 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC");
+        }
         if (reservesHeap) {
+            // Only for a heap of fixed size: a collection that expands the heap would touch all new pages within its
+            // pause.
             options.add("-XX:+AlwaysPreTouch");
         }
-        if (reservesHeap
-                || (role == NodeRole.WORKER && nodeProcessorCount > 1 && heapBytes >= MIN_THROUGHPUT_HEAP_BYTES)) {
-            // A parallel full collection would release the old generation, and the next query would touch it again.
-            options.add("-XX:-UseAdaptiveGenerationSizePolicyAtMajorCollection");
-            if (System.getProperty("os.name").equals("Linux")) {
-                options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off:stderr"));
-            }
+        if ((reservesHeap || usesG1) && System.getProperty("os.name").equals("Linux")) {
+            options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off:stderr"));
         }
         return options;
     }
 
-    private static String chooseCollector(long heapBytes, int nodeProcessorCount) {
-        if (heapBytes > MAX_STOP_THE_WORLD_HEAP_BYTES) {
-            return "-XX:+UseG1GC";
+    private static List<String> createG1Options(long heapBytes) {
+        List<String> options = new ArrayList<>(List.of(
+                "-XX:+UseG1GC",
+                // Lets sessions and event loops preempt the threads that run queries and loads.
+                "-XX:ThreadPriorityPolicy=1",
+                "-XX:CompilerThreadPriority=0",
+                "-XX:-PrintWarnings"));
+        if (heapBytes > MAX_SMALL_HEAP_BYTES) {
+            options.add("-XX:MaxGCPauseMillis=50");
+        } else {
+            options.addAll(List.of(
+                    "-XX:MaxGCPauseMillis=20",
+                    // With regions of 1 MiB, every array of 512 KiB could start a marking cycle.
+                    "-XX:G1HeapRegionSize=8m",
+                    // Unloading adds 15 to 60 ms to each cycle's pause, and no class becomes unreachable.
+                    "-XX:-ClassUnloadingWithConcurrentMark",
+                    "-XX:MetaspaceSize=256m"));
         }
-        return nodeProcessorCount > 1 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC";
+        return options;
     }
 }
