@@ -9,6 +9,11 @@ import java.util.Arrays;
 public final class BytesVectorBuilder extends VectorBuilder {
     private static final int MAX_EXTRAPOLATED_BYTES = 256 * 1024;
 
+    /** Copies of one length have predictable branches, so shorter values are copied with the bytes after them, which later values overwrite. */
+    private static final int PADDED_COPY_BYTES = 128;
+
+    private static final int MIN_PADDED_AVERAGE_BYTES = 10;
+
     private byte[] data = new byte[0];
     private int dataLength;
     private int[] starts;
@@ -64,11 +69,13 @@ public final class BytesVectorBuilder extends VectorBuilder {
             position += length;
         }
         dataLength = position;
+        int minLength = byteCount > (long) MIN_PADDED_AVERAGE_BYTES * rowCount ? PADDED_COPY_BYTES : 0;
+        byte[] sourceData = vector.data();
         for (int index = 0; index < rowCount; index++) {
-            if (lengths[size + index] > 0) {
-                System.arraycopy(
-                        vector.data(), vector.starts()[rows[index]], data, starts[size + index], lengths[size + index]);
-            }
+            int from = Math.clamp(vector.starts()[rows[index]], 0, sourceData.length);
+            int to = starts[size + index];
+            int paddedLength = Math.min(minLength, Math.min(sourceData.length - from, dataLength - to));
+            System.arraycopy(sourceData, from, data, to, Math.max(lengths[size + index], paddedLength));
         }
     }
 

@@ -80,6 +80,9 @@ public final class HybridDecoder {
     public void readSelectedValues(int[] target, int count, int[] indexes, int selectedCount) {
         int targetIndex = 0;
         for (int runStart = 0; runStart < count; ) {
+            if (remainingCount == 0) {
+                runStart += skipShortRuns((targetIndex < selectedCount ? indexes[targetIndex] : count - 1) - runStart);
+            }
             int runEnd = runStart + Math.min(count - runStart, getRunRemainder());
             int indexShift = packedIndex - runStart;
             for (; targetIndex < selectedCount && indexes[targetIndex] < runEnd; targetIndex++) {
@@ -133,7 +136,7 @@ public final class HybridDecoder {
 
     /** Decodes whole repeated runs of up to SHORT_RUN_COUNT values from firstIndex, and returns their end, which is below count. */
     private int readShortRuns(int[] target, int firstIndex, int count) {
-        int runBytes = 1 + ((bitWidth + 7) >>> 3);
+        int runBytes = getShortRunBytes();
         if (runBytes > Integer.BYTES) {
             return firstIndex;
         }
@@ -157,6 +160,27 @@ public final class HybridDecoder {
         }
         input.position = position;
         return index;
+    }
+
+    /** Skips whole repeated runs with a header of one byte, and returns their value count, which is at most maxCount. */
+    private int skipShortRuns(int maxCount) {
+        int runBytes = getShortRunBytes();
+        int lastPosition = input.getReadableEnd() - runBytes;
+        int position = input.position;
+        int skippedCount = 0;
+        for (; position <= lastPosition; position += runBytes) {
+            int header = input.bytes[position];
+            if ((header & 0x81) != 0 || skippedCount + (header >>> 1) > maxCount) {
+                break;
+            }
+            skippedCount += header >>> 1;
+        }
+        input.position = position;
+        return skippedCount;
+    }
+
+    private int getShortRunBytes() {
+        return 1 + ((bitWidth + 7) >>> 3);
     }
 
     private static void storeEightCopies(int value, int[] target, int index) {

@@ -15,6 +15,7 @@ import io.nyala.plan.AggregateCall;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
+import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
@@ -40,6 +41,7 @@ final class CallState implements AutoCloseable {
     private final List<SortKey> sortKeys;
     private final MemoryReservation distinctReservation;
     private final @Nullable GroupTable distinctValues;
+    private final @Nullable RepeatFilter repeatFilter;
 
     /** Rows of columns and the group id, which are accumulated by finishInput. */
     private final @Nullable RowStore unsortedRows;
@@ -62,6 +64,7 @@ final class CallState implements AutoCloseable {
             distinctTypes.add(GROUP_COLUMN.type());
         }
         distinctValues = call.isDistinct() ? GroupTable.create(distinctTypes, distinctReservation) : null;
+        repeatFilter = RepeatFilter.supportsCall(call) ? new RepeatFilter() : null;
         columns.add(GROUP_COLUMN);
         unsortedRows = sortKeys.isEmpty() ? null : new RowStore(Columns.getTypes(columns), context);
     }
@@ -87,7 +90,9 @@ final class CallState implements AutoCloseable {
     void addRows(Batch input, int @Nullable [] groupIds, int groupCount) {
         Batch rows = new Batch(Batches.selectColumns(input, columnIndexes), input.rowCount());
         int[] rowGroups = groupIds;
-        if (filterIndex >= 0) {
+        if (filterIndex >= 0
+                && !(input.getColumn(filterIndex) instanceof ConstantVector flag
+                        && Boolean.TRUE.equals(flag.getValue(DataType.BOOLEAN, 0)))) {
             int[] selectedRows = new int[rows.rowCount()];
             int selectedCount = Batches.selectTrueRows(input.getColumn(filterIndex), rows.rowCount(), selectedRows);
             rows = rows.gatherRows(selectedRows, selectedCount);
@@ -100,6 +105,12 @@ final class CallState implements AutoCloseable {
                     rowGroups == null ? keys : appendGroupIds(keys, rowGroups, rows.rowCount()),
                     rows.rowCount(),
                     newRows);
+            rows = rows.gatherRows(newRows, newCount);
+            rowGroups = rowGroups == null ? null : ArrayGather.gatherInts(rowGroups, newRows, newCount);
+        }
+        if (repeatFilter != null && rows.getColumn(0) instanceof DictionaryVector argument) {
+            int[] newRows = new int[rows.rowCount()];
+            int newCount = repeatFilter.selectNewRows(argument, rowGroups, newRows);
             rows = rows.gatherRows(newRows, newCount);
             rowGroups = rowGroups == null ? null : ArrayGather.gatherInts(rowGroups, newRows, newCount);
         }

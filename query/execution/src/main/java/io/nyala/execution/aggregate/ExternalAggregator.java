@@ -32,6 +32,9 @@ final class ExternalAggregator {
 
     private static final int TABLE_BYTES_PER_ROW = 48;
 
+    /** The states of collected rows are encoded, with as little as a byte per integer. */
+    private static final int TABLE_BYTES_PER_ENCODED_BYTE = 20;
+
     private final GroupInput input;
     private final AggregateLayout layout;
     private final PlanNodeContext context;
@@ -62,7 +65,11 @@ final class ExternalAggregator {
         workingSet = new WorkingSet(context);
         // The rest of the grant is for the table's growth, or for sorting the rows of calls with ORDER BY.
         int grantDivisor = layout.isMergeable() ? 2 : 3;
-        long tableBytes = TABLE_BYTES_PER_INPUT_BYTE * input.getFlatBytes() + TABLE_BYTES_PER_ROW * input.getRowCount();
+        long tableBytes = (layout.retainsRows() && layout.readsStates()
+                                ? TABLE_BYTES_PER_ENCODED_BYTE
+                                : TABLE_BYTES_PER_INPUT_BYTE)
+                        * input.getFlatBytes()
+                + TABLE_BYTES_PER_ROW * input.getRowCount();
         maxTableBytes =
                 workingSet.reserveUpTo(Math.min(grantDivisor * tableBytes, WorkingSet.getMaxSharedBytes(context)))
                         / grantDivisor;

@@ -19,6 +19,9 @@ public interface GroupTable {
 
     private static GroupTable createRowTable(
             List<DataType> keyTypes, ArrayPolicy arrayPolicy, MemoryReservation reservation) {
+        if (keyTypes.stream().anyMatch(FloatKeyGroupTable::isFloat)) {
+            return new FloatKeyGroupTable(keyTypes, types -> createRowTable(types, arrayPolicy, reservation));
+        }
         if (keyTypes.size() == 1) {
             boolean isLong = keyTypes.getFirst().getPhysicalType() == PhysicalType.LONG;
             return new DictionaryGroupCache(

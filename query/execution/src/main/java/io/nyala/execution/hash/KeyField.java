@@ -1,6 +1,7 @@
 package io.nyala.execution.hash;
 
 import io.nyala.execution.batch.Batches;
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 
@@ -33,10 +34,10 @@ record KeyField(long base, int bitCount, boolean isNullable) {
                 range.isEmpty() || isNullable ? getMaxCode() : range.maximum() - base);
     }
 
-    /** Shifts each of rowCount packedKeys left by bitCount, and inserts the code of its row of key. */
+    /** Shifts each of rowCount packedKeys left by bitCount, and inserts the code of its row of key, which has no NULL. */
     void appendCodes(Vector key, int rowCount, long[] packedKeys) {
         LongVector vector = (LongVector) Batches.getValues(key);
-        long[] codes = vector.nulls() == null ? vector.values() : replaceNulls(vector);
+        long[] codes = vector.values();
         int shift = bitCount;
         long offset = base;
         if (key == vector) {
@@ -73,12 +74,13 @@ record KeyField(long base, int bitCount, boolean isNullable) {
         return (1L << bitCount) - 1;
     }
 
-    private long[] replaceNulls(LongVector vector) {
+    /** Gives each NULL the value whose code stands for NULL. */
+    FlatVector replaceNulls(FlatVector vector) {
         long[] values = new long[vector.size()];
         long nullValue = base + getMaxCode();
         for (int row = 0; row < values.length; row++) {
-            values[row] = vector.isNull(row) ? nullValue : vector.values()[row];
+            values[row] = vector.isNull(row) ? nullValue : ((LongVector) vector).values()[row];
         }
-        return values;
+        return new LongVector(values, null, values.length);
     }
 }

@@ -2,6 +2,8 @@ package io.nyala.execution.hash;
 
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.function.column.EntryMapper;
+import io.nyala.function.column.Vectors;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
@@ -43,6 +45,7 @@ final class PackedGroupTable implements OrderedGroupTable {
     private final @Nullable FlatVector[] measuredValues;
 
     private KeyField[] fields;
+    private EntryMapper[] nullReplacers = new EntryMapper[0];
     private MemoryReservation packedReservation;
     private LongGroupTable packedTable;
     private long[] packedKeys = new long[0];
@@ -177,11 +180,9 @@ final class PackedGroupTable implements OrderedGroupTable {
         return integerKeys;
     }
 
-    /** The range of a dictionary is computed once, but its NULL entries are replaced for each batch. */
+    /** The range of a dictionary is computed once. */
     private boolean keepsDictionary(int column, FlatVector values, int rowCount) {
-        return values.nulls() == null
-                ? values == measuredValues[column] || values.size() <= 2L * rowCount
-                : values.size() <= rowCount / 2;
+        return values == measuredValues[column] || values.size() <= 2L * rowCount;
     }
 
     /** Adds integerKeys to ranges. Returns a column of integers that should be interned, or -1. */
@@ -236,7 +237,12 @@ final class PackedGroupTable implements OrderedGroupTable {
         long maximum = 0;
         for (int column : fieldOrder) {
             KeyField field = fields[column];
-            field.appendCodes(integerKeys[column], rowCount, packedKeys);
+            field.appendCodes(
+                    Vectors.canHaveNulls(integerKeys[column])
+                            ? nullReplacers[column].mapValues(integerKeys[column], rowCount)
+                            : integerKeys[column],
+                    rowCount,
+                    packedKeys);
             LongRange codeRange = field.getCodeRange(ranges[column]);
             minimum = (minimum << field.bitCount()) + codeRange.minimum();
             maximum = (maximum << field.bitCount()) + codeRange.maximum();
@@ -249,6 +255,9 @@ final class PackedGroupTable implements OrderedGroupTable {
         KeyField[] oldFields = fields;
         MemoryReservation oldReservation = packedReservation;
         fields = newFields;
+        nullReplacers = Arrays.stream(fields)
+                .map(field -> new EntryMapper(field::replaceNulls))
+                .toArray(EntryMapper[]::new);
         packedReservation = reservation.createChild();
         packedTable = new LongGroupTable(arrayPolicy, packedReservation);
         packedTable.expectGroups(expectedGroupCount);

@@ -16,10 +16,12 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 
 /**
@@ -31,7 +33,11 @@ final class FrameAggregator implements WindowEvaluator {
     /** Frames that are at most this long on average are added row by row, without the tree. */
     private static final int MAX_DIRECT_ROWS_PER_OUTPUT = 8;
 
+    private static final int FRAMES_PER_PREFIX = 4;
+    private static final int MIN_PREFIX_COUNT = 16;
+
     private final WindowCall call;
+    private final boolean hasFixedStateSize;
     private final WindowInput input;
     private final PlanNodeContext context;
 
@@ -54,6 +60,9 @@ final class FrameAggregator implements WindowEvaluator {
         this.input = input;
         this.context = context;
         function = FunctionRegistry.getAggregate(call.name(), Columns.getTypes(call.arguments()));
+        hasFixedStateSize = function.getStateTypes().stream()
+                .map(DataType::getPhysicalType)
+                .allMatch(EnumSet.of(PhysicalType.LONG, PhysicalType.DOUBLE, PhysicalType.INT128)::contains);
         filteredRows = FilteredRows.create(call, input, context);
         levels.add(new Level(filteredRows.rows(), filteredRows.columnIndexes()));
     }
@@ -84,18 +93,65 @@ final class FrameAggregator implements WindowEvaluator {
             FramePart part = new FramePart(
                     mapPositions(rowPart.starts(), frameRows, frameCount),
                     mapPositions(rowPart.ends(), frameRows, frameCount));
-            long totalLength = 0;
-            for (int frame = 0; frame < frameCount; frame++) {
-                totalLength += part.getLength(frame);
-            }
-            if (totalLength <= (long) MAX_DIRECT_ROWS_PER_OUTPUT * rowCount) {
-                applyMerge(listRows(part, (int) totalLength), states, frameCount);
-            } else {
-                mergeRuns(part, states);
-            }
+            addFrames(hasFixedStateSize ? addPrefixes(part, states) : part, rowCount, states);
         }
         Vector results = states.accumulator().getResults(0, frameCount);
         return frameCount == rowCount ? results : Batches.referenceRows(results, frameIds, rowCount);
+    }
+
+    /** Consumes the arrays of part. */
+    private void addFrames(FramePart part, int outputRowCount, States states) {
+        long totalLength = 0;
+        for (int frame = 0; frame < part.starts().length; frame++) {
+            totalLength += part.getLength(frame);
+        }
+        if (totalLength <= (long) MAX_DIRECT_ROWS_PER_OUTPUT * outputRowCount) {
+            applyMerge(listRows(part, (int) totalLength), states, part.starts().length);
+        } else {
+            mergeRuns(part, states);
+        }
+    }
+
+    /**
+     * If most frames extend their predecessor, as those of a running total do, computes every few of them as prefixes, and merges
+     * each prefix into the frames that extend it. Returns the rows that the frames still lack.
+     */
+    private FramePart addPrefixes(FramePart part, States states) {
+        int[] starts = part.starts();
+        int[] ends = part.ends();
+        int[] prefixFrames = new int[starts.length];
+        int[] prefixIds = new int[starts.length];
+        int prefixCount = 0;
+        for (int frame = 0, prefix = 0; frame < starts.length; frame++) {
+            if (frame == 0
+                    || frame - prefix == FRAMES_PER_PREFIX
+                    || starts[frame] != starts[prefix]
+                    || ends[frame] < ends[prefix]
+                    || ends[prefix] < starts[prefix]) {
+                prefix = frame;
+                prefixFrames[prefixCount++] = frame;
+            }
+            prefixIds[frame] = prefixCount - 1;
+        }
+        if (prefixCount < MIN_PREFIX_COUNT || prefixCount > starts.length / 3) {
+            return part;
+        }
+        FramePart prefixes = new FramePart(
+                ArrayGather.gatherInts(starts, prefixFrames, prefixCount),
+                ArrayGather.gatherInts(ends, prefixFrames, prefixCount));
+        FramePart remainders = new FramePart(ArrayGather.gatherInts(prefixes.ends(), prefixIds, starts.length), ends);
+        try (MemoryReservation reservation = context.createReservation()) {
+            States prefixStates = createStates(reservation);
+            addFrames(addPrefixes(prefixes, prefixStates), prefixCount, prefixStates);
+            states.accumulator()
+                    .mergeStates(
+                            RowRanges.getSequence(starts.length),
+                            starts.length,
+                            Batches.gatherColumns(
+                                    prefixStates.accumulator().getStates(0, prefixCount), prefixIds, starts.length),
+                            starts.length);
+        }
+        return remainders;
     }
 
     private static boolean differsFromPrevious(FramePart part, int index) {

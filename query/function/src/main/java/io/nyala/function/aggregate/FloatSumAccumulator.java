@@ -3,6 +3,7 @@ package io.nyala.function.aggregate;
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.column.EntryMapper;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
 import io.nyala.vector.DoubleVector;

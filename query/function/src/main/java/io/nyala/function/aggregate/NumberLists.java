@@ -1,5 +1,7 @@
 package io.nyala.function.aggregate;
 
+import static io.nyala.function.column.Vectors.getWord;
+
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
@@ -111,11 +113,5 @@ final class NumberLists {
         }
         wordsByGroup[group] = Arrays.copyOf(words, words.length + addedCount);
         return wordsByGroup[group];
-    }
-
-    private static long getWord(FlatVector values, int row) {
-        return values instanceof DoubleVector doubles
-                ? Double.doubleToRawLongBits(doubles.values()[row])
-                : ((LongVector) values).values()[row];
     }
 }

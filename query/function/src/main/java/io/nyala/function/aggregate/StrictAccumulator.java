@@ -90,7 +90,7 @@ abstract class StrictAccumulator implements Accumulator {
         for (Vector vector : vectors) {
             if (Vectors.canHaveNulls(vector)) {
                 int[] valueRows = new int[valueCount];
-                valueCount = Vectors.selectValueRows(vector, rows, valueCount, valueRows);
+                valueCount = Vectors.selectByNulls(vector, false, rows, valueCount, valueRows);
                 rows = valueRows;
             }
         }

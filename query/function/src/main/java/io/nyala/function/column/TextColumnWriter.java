@@ -59,6 +59,13 @@ public final class TextColumnWriter {
         rowStart = end;
     }
 
+    /** Adds a row that shares the bytes of the previous one. */
+    public void repeatRow() {
+        starts[rowCount] = starts[rowCount - 1];
+        lengths[rowCount] = lengths[rowCount - 1];
+        rowCount++;
+    }
+
     public BytesVector buildVector(boolean @Nullable [] nulls) {
         return new BytesVector(data, starts, lengths, nulls, rowCount);
     }

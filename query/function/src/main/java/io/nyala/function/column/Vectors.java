@@ -50,18 +50,20 @@ public final class Vectors {
         return vector instanceof ConstantVector constant ? constant.value() : (FlatVector) vector;
     }
 
-    /** Writes those of rows at which vector is not NULL to selectedRows, and returns their count. canHaveNulls must be true. */
-    public static int selectValueRows(Vector vector, int[] rows, int rowCount, int[] selectedRows) {
+    /** Writes those of rows at which vector.isNull equals expectsNull to selectedRows, and returns their count. canHaveNulls must be true. */
+    public static int selectByNulls(Vector vector, boolean expectsNull, int[] rows, int rowCount, int[] selectedRows) {
         boolean[] nulls = Objects.requireNonNull(getEntries(vector).nulls());
         if (!(vector instanceof DictionaryVector encoded)) {
-            return vector instanceof ConstantVector ? 0 : selectByMask(nulls, false, rows, rowCount, selectedRows);
+            return selectByMask(
+                    Objects.requireNonNull(vector.toFlat().nulls()), expectsNull, rows, rowCount, selectedRows);
         }
         int[] ids = encoded.ids();
+        int flip = expectsNull ? 0 : 1;
         int selectedCount = 0;
         for (int index = 0; index < rowCount; index++) {
             int row = rows[index];
             selectedRows[selectedCount] = row;
-            selectedCount += (nulls[ids[row]] ? 1 : 0) ^ 1;
+            selectedCount += (nulls[ids[row]] ? 1 : 0) ^ flip;
         }
         return selectedCount;
     }
@@ -87,6 +89,13 @@ public final class Vectors {
 
     public static double[] getDoubles(FlatVector vector) {
         return ((DoubleVector) vector).values();
+    }
+
+    /** Returns the value at row of a LongVector, or the bits of that of a DoubleVector. */
+    public static long getWord(FlatVector values, int row) {
+        return values instanceof DoubleVector doubles
+                ? Double.doubleToRawLongBits(doubles.values()[row])
+                : getLongs(values)[row];
     }
 
     /** Wraps 64-bit values in the vector class of type, which is LONG or INT128. */

@@ -15,13 +15,11 @@ record CoalesceNode(List<ValueNode> operands, DataType type) implements ValueNod
         for (int operandIndex = 0; ; operandIndex++) {
             Vector values = operands.get(operandIndex).evaluateFrame(remaining);
             int rowCount = remaining.getRowCount();
-            boolean[] nulls = operandIndex == operands.size() - 1 || !Vectors.canHaveNulls(values)
-                    ? null
-                    : values.toFlat().nulls();
-            int[] nullRows = new int[nulls == null ? 0 : rowCount];
-            int nullCount = nulls == null
-                    ? 0
-                    : Vectors.selectByMask(nulls, true, RowRanges.getSequence(rowCount), rowCount, nullRows);
+            boolean mayContinue = operandIndex < operands.size() - 1 && Vectors.canHaveNulls(values);
+            int[] nullRows = new int[mayContinue ? rowCount : 0];
+            int nullCount = mayContinue
+                    ? Vectors.selectByNulls(values, true, RowRanges.getSequence(rowCount), rowCount, nullRows)
+                    : 0;
             if (nullCount == 0 && branchResults == null) {
                 return values;
             }

@@ -5,14 +5,27 @@ import static io.nyala.common.SqlState.SUBSTRING_ERROR;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationBudget;
+import io.nyala.function.ValueLimits;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.text.Utf8;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.ListVector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** String functions whose result is a range of their first argument. They copy no bytes. */
 public final class SliceKernels {
+    private static final int CHARGED_FIELD_COUNT = 1024;
+
+    /** A start and a length, in arrays that grow by copying. */
+    private static final long BYTES_PER_FIELD = 20;
+
+    @FunctionalInterface
+    public interface FieldConsumer {
+        void acceptField(int start, int length);
+    }
+
     private SliceKernels() {}
 
     /** substring(text, start [, count]), in characters. */
@@ -108,6 +121,76 @@ public final class SliceKernels {
             }
         }
         return result;
+    }
+
+    /** string_to_array(text, delimiter [, nullText]). */
+    public static ListVector splitToArrays(FlatVector[] arguments, int rowCount) {
+        BytesVector input = (BytesVector) arguments[0];
+        BytesVector delimiters = (BytesVector) arguments[1];
+        IntArrayList starts = new IntArrayList();
+        IntArrayList lengths = new IntArrayList();
+        int[] fieldCounts = new int[rowCount];
+        FieldConsumer collector = (start, length) -> {
+            if (starts.size() % CHARGED_FIELD_COUNT == 0) {
+                EvaluationBudget.addResultBytes(CHARGED_FIELD_COUNT * BYTES_PER_FIELD);
+            }
+            starts.add(start);
+            lengths.add(length);
+        };
+        for (int row = 0; row < rowCount; row++) {
+            if (!input.isNull(row)) {
+                fieldCounts[row] = splitText(
+                        input.data(),
+                        input.starts()[row],
+                        input.starts()[row] + input.lengths()[row],
+                        delimiters.data(),
+                        delimiters.starts()[row],
+                        delimiters.isNull(row) ? -1 : delimiters.lengths()[row],
+                        collector);
+            }
+        }
+        BytesVector fields = new BytesVector(input.data(), starts.elements(), lengths.elements(), null, starts.size());
+        return ListVector.ofLengths(
+                arguments.length > 2
+                        ? fields.withNulls(findNullFields(fields, fieldCounts, (BytesVector) arguments[2]))
+                        : fields,
+                fieldCounts,
+                input.nulls(),
+                rowCount);
+    }
+
+    /** Passes each field of the text from textStart to textEnd to consumer, and returns their count. A delimiterLength of -1 splits into characters. */
+    public static int splitText(
+            byte[] data,
+            int textStart,
+            int textEnd,
+            byte[] delimiter,
+            int delimiterStart,
+            int delimiterLength,
+            FieldConsumer consumer) {
+        int fieldCount = 0;
+        for (int start = textStart, end = start; end < textEnd; start = end + Math.max(0, delimiterLength)) {
+            end = delimiterLength <= 0
+                    ? -1
+                    : Utf8.findBytes(data, start, textEnd, delimiter, delimiterStart, delimiterLength);
+            if (end < 0) {
+                end = delimiterLength < 0 ? Math.min(textEnd, start + Utf8.getCharacterLength(data[start])) : textEnd;
+            }
+            ValueLimits.checkArrayLength(++fieldCount);
+            consumer.acceptField(start, end - start);
+        }
+        return fieldCount;
+    }
+
+    private static boolean[] findNullFields(BytesVector fields, int[] fieldCounts, BytesVector nullTexts) {
+        boolean[] nulls = new boolean[fields.size()];
+        for (int row = 0, field = 0; row < fieldCounts.length; row++) {
+            for (int end = field + fieldCounts[row]; field < end; field++) {
+                nulls[field] =
+                        !nullTexts.isNull(row) && ComparisonKernels.compareRows(fields, field, nullTexts, row) == 0;
+            }
+        }
+        return nulls;
     }
 
     /** Returns the index of the first occurrence of the entry of delimiters at row, or -1 if it is empty or absent. */

@@ -47,12 +47,12 @@ public final class Decimals {
     }
 
     /** Whether the unscaled value has at most 18 digits. */
-    static boolean isNarrow(BigDecimal value) {
+    public static boolean isNarrow(BigDecimal value) {
         return value.precision() <= DataType.MAX_LONG_PRECISION;
     }
 
     /** value is narrow. */
-    static long getUnscaledLong(BigDecimal value) {
+    public static long getUnscaledLong(BigDecimal value) {
         return value.scaleByPowerOfTen(value.scale()).longValue();
     }
 

@@ -5,14 +5,19 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.column.LongWriter;
 import io.nyala.function.column.TextColumnWriter;
 import io.nyala.function.column.Vectors;
+import io.nyala.function.number.Decimals;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.BytesVectorBuilder;
+import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.ObjectVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
 import io.nyala.vector.type.TypeKind;
+import java.math.BigDecimal;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 
 /** The text output of whole vectors. */
 public final class ColumnText {
@@ -39,12 +44,24 @@ public final class ColumnText {
         if (longs != null && writer != null) {
             TextColumnWriter output = new TextColumnWriter(values.size());
             for (int row = 0; row < values.size(); row++) {
+                if (row > 0 && longs[row] == longs[row - 1] && !values.isNull(row - 1)) {
+                    output.repeatRow();
+                    continue;
+                }
                 if (!values.isNull(row)) {
                     output.appendFormatted(writer, longs[row]);
                 }
                 output.finishRow();
             }
             return output.buildVector(values.nulls());
+        }
+        if (values instanceof DoubleVector doubles && type.kind() == TypeKind.DOUBLE) {
+            return formatDoubles(doubles);
+        }
+        if (values instanceof ObjectVector objects
+                && type.kind() == TypeKind.NUMERIC
+                && hasOnlyNarrowNumbers(objects)) {
+            return formatNarrowNumbers(objects);
         }
         BytesVectorBuilder builder = new BytesVectorBuilder(DataType.TEXT, values.size());
         for (int row = 0; row < values.size(); row++) {
@@ -57,5 +74,50 @@ public final class ColumnText {
             builder.appendValue(text);
         }
         return builder.build();
+    }
+
+    /** Within the range in which Java prints no exponent, its text differs from PostgreSQL's only by a final ".0". */
+    private static BytesVector formatDoubles(DoubleVector values) {
+        TextColumnWriter output = new TextColumnWriter(values.size());
+        StringBuilder text = new StringBuilder();
+        for (int row = 0; row < values.size(); row++) {
+            double value = values.isNull(row) ? 1 : values.values()[row];
+            text.setLength(0);
+            if (!(Math.abs(value) >= 1e-3 && Math.abs(value) < 1e7)) {
+                text.append(NumberText.formatFloat(value, TypeKind.DOUBLE));
+            } else if (value == (int) value) {
+                text.append((int) value);
+            } else {
+                text.append(value);
+            }
+            int start = output.allocateBytes(text.length());
+            byte[] data = output.getData();
+            for (int index = 0; index < text.length(); index++) {
+                data[start + index] = (byte) text.charAt(index);
+            }
+            output.finishRow();
+        }
+        return output.buildVector(values.nulls());
+    }
+
+    private static boolean hasOnlyNarrowNumbers(ObjectVector values) {
+        return Arrays.stream(values.values(), 0, values.size())
+                .allMatch(value -> !(value instanceof BigDecimal number)
+                        || (Decimals.isNarrow(number)
+                                && number.scale() >= 0
+                                && number.scale() <= DataType.MAX_PRECISION));
+    }
+
+    private static BytesVector formatNarrowNumbers(ObjectVector values) {
+        TextColumnWriter output = new TextColumnWriter(values.size());
+        for (int row = 0; row < values.size(); row++) {
+            if (values.values()[row] instanceof BigDecimal number) {
+                output.appendFormatted(
+                        (unscaled, data, offset) -> LongWriters.writeNumber(unscaled, number.scale(), data, offset),
+                        Decimals.getUnscaledLong(number));
+            }
+            output.finishRow();
+        }
+        return output.buildVector(values.nulls());
     }
 }

@@ -84,7 +84,7 @@ public final class LongWriters {
         return writeCharacter('C', output, writeCharacter('B', output, writeCharacter(' ', output, offset)));
     }
 
-    private static int writeNumber(long unscaledValue, int scale, byte[] output, int offset) {
+    static int writeNumber(long unscaledValue, int scale, byte[] output, int offset) {
         int end = writeDigits(
                 unscaledValue, scale + 1, output, unscaledValue < 0 ? writeCharacter('-', output, offset) : offset);
         if (scale == 0) {

@@ -17,6 +17,7 @@ import io.nyala.optimizer.rule.FilterRanksEarly;
 import io.nyala.optimizer.rule.FixRecursionColumns;
 import io.nyala.optimizer.rule.InferPredicates;
 import io.nyala.optimizer.rule.InheritInputOrder;
+import io.nyala.optimizer.rule.MergePercentiles;
 import io.nyala.optimizer.rule.MergeProjections;
 import io.nyala.optimizer.rule.ProjectBelowExpand;
 import io.nyala.optimizer.rule.PruneColumns;
@@ -134,6 +135,7 @@ final class OptimizerPasses {
                     Trigger.ALWAYS,
                     runAlways(_ -> new RemoveUnusedSorts()).requireAny(PlanFeature.SORT),
                     runIfEnabled(OptionalRule.FACTOR_SUMS, state -> new FactorSums(state.getAllocator())),
+                    runIfEnabled(OptionalRule.MERGE_PERCENTILES, state -> new MergePercentiles(state.getAllocator())),
                     runIfEnabled(
                             OptionalRule.REMOVE_REDUNDANT_OPERATORS,
                             state -> new RemoveRedundantOperators(state.pruner())),

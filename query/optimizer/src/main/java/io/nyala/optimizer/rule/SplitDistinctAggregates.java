@@ -39,6 +39,8 @@ import java.util.Set;
 public final class SplitDistinctAggregates implements OptimizerRule {
     private static final Set<String> DUPLICATE_INSENSITIVE_NAMES = Set.of("min", "max", "bool_and", "bool_or", "every");
 
+    private static final Set<String> NULL_IGNORING_NAMES = Set.of("count", "sum", "avg");
+
     private final PlanningContext context;
     private final PlanCost planCost;
     private final ColumnAllocator allocator;
@@ -113,6 +115,15 @@ public final class SplitDistinctAggregates implements OptimizerRule {
             Aggregate aggregate,
             Map.Entry<Set<Column>, List<AggregateCall>> distinctCalls,
             List<AggregateCall> plainCalls) {
+        AggregateCall first = distinctCalls.getValue().getFirst();
+        Column filter = first.filter();
+        if (filter != null
+                && distinctCalls.getValue().stream()
+                        .allMatch(call -> NULL_IGNORING_NAMES.contains(call.name())
+                                && filter.equals(call.filter())
+                                && call.arguments().equals(first.arguments()))) {
+            return splitFilteredCalls(aggregate, distinctCalls.getValue(), filter, plainCalls);
+        }
         Set<Column> lowerKeys = new LinkedHashSet<>(aggregate.keys());
         lowerKeys.addAll(distinctCalls.getKey());
         AggregateRollup rollup = new AggregateRollup(plainCalls, context);
@@ -123,6 +134,33 @@ public final class SplitDistinctAggregates implements OptimizerRule {
         return rollup.finishResults(
                 rollup.combineResults(lower, rollup.getLowerOutputs(), aggregate.keys(), upperCalls),
                 aggregate.getOutputColumns());
+    }
+
+    /** Keeps the rows that filter rejects from forming lower groups: they are dropped if nothing else needs them, or get a NULL argument. */
+    private PlanNode splitFilteredCalls(
+            Aggregate aggregate, List<AggregateCall> distinctCalls, Column filter, List<AggregateCall> plainCalls) {
+        Column argument = distinctCalls.getFirst().arguments().getFirst();
+        Column newArgument = argument;
+        PlanNode input = new PlanNode.Filter(aggregate.input(), filter);
+        if (!aggregate.keys().isEmpty() || !plainCalls.isEmpty()) {
+            Map<Column, Expression> assignments =
+                    Plans.createPassThrough(aggregate.input().getOutputColumns());
+            newArgument = Plans.assignColumn(
+                    new Expression.Case(
+                            List.of(filter), List.of(argument), new Literal(null, argument.type()), argument.type()),
+                    assignments,
+                    allocator);
+            input = Plans.createProject(aggregate.input(), assignments);
+        }
+        List<Column> arguments = List.of(newArgument);
+        List<AggregateCall> calls = Plans.mapList(
+                distinctCalls,
+                call -> Plans.createAggregateCall(
+                        call.name(), arguments, null, call.outputs().getFirst()));
+        return splitWithRollup(
+                new Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.step()),
+                Map.entry(Set.of(newArgument), calls),
+                plainCalls);
     }
 
     /**

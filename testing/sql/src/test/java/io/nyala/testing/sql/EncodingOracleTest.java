@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class EncodingOracleTest {
     private static final long FIRST_SEED = Long.getLong("nyala.oracle.seed", 1);
     private static final int TABLE_COUNT = Integer.getInteger("nyala.oracle.schemas", 2);
-    private static final int QUERIES_PER_TABLE = Integer.getInteger("nyala.oracle.queries", 60);
+    private static final int QUERIES_PER_TABLE = Integer.getInteger("nyala.oracle.queries", 45);
     private static final int ROW_COUNT = 60_000;
     private static final int COLUMNS_PER_TYPE = 3;
 
@@ -39,6 +39,9 @@ class EncodingOracleTest {
             "SELECT $k, $k, $k, $a FROM {table} WHERE $p AND $p GROUP BY 1, 2, 3 ORDER BY 4 $o, 1 $o, 2 $o, 3 $o LIMIT 500",
             "SELECT $k, $c, id FROM {table} WHERE $p ORDER BY 1 $o, id LIMIT $n",
             "SELECT $k, percentile_disc(0.5) WITHIN GROUP (ORDER BY $i) FROM {table} GROUP BY 1 ORDER BY 2 $o, 1 $o LIMIT $n",
+            "SELECT $k, percentile_disc(0.25) WITHIN GROUP (ORDER BY i0), percentile_disc(1) WITHIN GROUP (ORDER BY i0), percentile_disc(0.5) WITHIN GROUP (ORDER BY $i) FROM {table} WHERE $p GROUP BY 1 ORDER BY 1 $o LIMIT $n",
+            "SELECT sum(w), count(w) FROM (SELECT sum($i) OVER (PARTITION BY $k ORDER BY $c $o) AS w FROM {table} WHERE $p) AS totals",
+            "SELECT sum(w), count(w) FROM (SELECT min($i) OVER (PARTITION BY $k ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND $n PRECEDING) AS w FROM {table}) AS minima",
             "SELECT $a, $a FROM {table} WHERE $d $r (SELECT min($d) FROM {table} WHERE id = $n)",
             "SELECT $a, $a FROM {table} JOIN (SELECT $t AS bound FROM {table} WHERE id % 20000 = $n) AS b ON bound $r $t",
             "SELECT $a, count(bound) FROM {table} $j (SELECT $i AS bound FROM {table} WHERE id % 20000 = $n) AS b ON $i $r bound",
@@ -50,6 +53,8 @@ class EncodingOracleTest {
             "a",
                     List.of(
                             "count(*)",
+                            "count(DISTINCT $c) FILTER (WHERE $p)",
+                            "sum(CASE WHEN $p THEN $d WHEN $p THEN $d END)",
                             "count($c)",
                             "sum($i)",
                             "sum($d)",
@@ -58,7 +63,15 @@ class EncodingOracleTest {
                             "sum($i) FILTER (WHERE $p)"),
             "c", List.of("$i", "$d", "$t", "$s"),
             "j", List.of("JOIN", "LEFT JOIN", "RIGHT JOIN"),
-            "k", List.of("$c", "$c", "date_trunc('hour', $t)", "$t::date", "$i % 7"),
+            "k",
+                    List.of(
+                            "$c",
+                            "$c",
+                            "date_trunc('hour', $t)",
+                            "$t::date",
+                            "$i % 7",
+                            "coalesce($d, $d)",
+                            "CASE WHEN $p THEN $s WHEN $p THEN NULL ELSE 'x' END"),
             "o", List.of("NULLS FIRST", "NULLS LAST", "DESC NULLS FIRST", "DESC NULLS LAST"),
             "p",
                     List.of(

@@ -13,6 +13,7 @@ import io.nyala.function.column.TextColumnWriter;
 import io.nyala.function.kernel.BoxedSetFunction;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.Row;
+import io.nyala.function.kernel.SliceKernels;
 import io.nyala.function.kernel.StringKernels;
 import io.nyala.function.number.Integers;
 import io.nyala.function.regex.CharacterClasses;
@@ -83,7 +84,7 @@ public final class TextFunctions {
                         "string_to_array(text, text, text?) text[]",
                         "Splits at a delimiter, or into characters if it is NULL. Fields equal to the third argument become NULL.")
                 .acceptNulls()
-                .evaluateRows(TextFunctions::splitText);
+                .bindKernel(_ -> SliceKernels::splitToArrays);
         FUNCTIONS
                 .declare("string_to_table(text, text, text?) text", "As string_to_array, with one row per field.")
                 .bindSetFunction(types -> new BoxedSetFunction(
@@ -283,24 +284,20 @@ public final class TextFunctions {
         if (row.isNull(0)) {
             return null;
         }
-        byte[] data = row.getData(0);
-        int textEnd = row.getEnd(0);
-        boolean splitsCharacters = row.isNull(1);
-        int delimiterLength = splitsCharacters ? 0 : row.getLength(1);
         Object nullText = row.findValue(2);
         EvaluationBudget.reserveScratchBytes(2L * row.getLength(0));
         List<@Nullable String> fields = new ArrayList<>();
-        for (int start = row.getStart(0), end = start; end < textEnd; start = end + delimiterLength) {
-            end = delimiterLength == 0
-                    ? -1
-                    : Utf8.findBytes(data, start, textEnd, row.getData(1), row.getStart(1), delimiterLength);
-            if (end < 0) {
-                end = splitsCharacters ? Math.min(textEnd, start + Utf8.getCharacterLength(data[start])) : textEnd;
-            }
-            String field = new String(data, start, end - start, UTF_8);
-            fields.add(field.equals(nullText) ? null : field);
-            ValueLimits.checkArrayLength(fields.size());
-        }
+        SliceKernels.splitText(
+                row.getData(0),
+                row.getStart(0),
+                row.getEnd(0),
+                row.getData(1),
+                row.getStart(1),
+                row.isNull(1) ? -1 : row.getLength(1),
+                (start, length) -> {
+                    String field = new String(row.getData(0), start, length, UTF_8);
+                    fields.add(field.equals(nullText) ? null : field);
+                });
         return fields;
     }
 }
