@@ -43,3 +43,16 @@ A backup was restored onto three emptied catalog replicas, and the cluster was s
 | **A handshake in memory between the node's own client and server contexts** | Runs exactly the check that a peer runs. It requires that a node trusts its own authority, which every cluster with one `authority.pem` does |
 
 Only the last was built.
+
+## The web page of 200 workers
+
+The browser test of 250 workers uses mocked data, so the page was also opened in Chromium on 110 and on 200 real workers with TLS,
+four of them killed or frozen. On 14 shared cores, its requests to the larger cluster took 14 to 165 ms, and 1.5 s once, right after the faults.
+
+| Finding | Change |
+|---|---|
+| The latency of a single statement was a dot of 2 pixels | Isolated points are larger |
+| Without a visible scroll bar, the list of workers seemed to end after 17 | Its title has the count |
+| On 2 cores, the browser test found 225,000 scanned rows of 300,000. The result had not waited for a worker, probably because of a backup scan | The page says how many nodes' figures are missing. Waiting for them, as `EXPLAIN ANALYZE` does, would undo the backup scan's gain |
+
+Starting all 200 at once at `nice 15` on those cores failed, at a load average of 480. Adding 40 at a time worked.

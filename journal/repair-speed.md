@@ -29,3 +29,8 @@ in one read would remove the remaining round trip per file; it was not built.
 A permit is now held per file, not per request, so a confirmation of files that exist no longer waits behind a repair.
 The timeout of a repair request rose from 2 to 30 minutes, because a request for small files may queue behind large ones
 at the receiver's rate, and a timeout would make the mover start again with another target.
+
+## Four workers at once
+
+Four of 12 workers were killed, each with about 315 MB of a table of 20,000 files, with `repair-delay = 5s`. After 4 s, 10,000 files had
+fewer than three live replicas, and at the next poll, after 11 s, none. One run on a shared machine.

@@ -82,3 +82,6 @@ runs every second. Neither side failed, and the final row count was exact. Three
 | Delete 50 whole partitions | 316 to 338 | 0.12 s | 0.09 to 0.15 |
 
 The search costs about 0.3 s, and each file 11 ms. The loader's inserts took about 0.2 s on average meanwhile. The rewrite was not profiled.
+
+A second check with psycopg, on a shared machine, also ran 12 `REPEATABLE READ` transactions that paused for up to 6 s before a `DELETE`
+and an `UPDATE`, on 100 million rows beside a loader and compaction. None failed, and the final row count was exact.
