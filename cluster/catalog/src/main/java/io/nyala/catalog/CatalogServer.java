@@ -1,5 +1,6 @@
 package io.nyala.catalog;
 
+import io.nyala.catalog.raft.PeerFilter;
 import io.nyala.catalog.raft.RatisLog;
 import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.CatalogRuntime;
@@ -35,6 +36,7 @@ public final class CatalogServer implements AutoCloseable {
             Thread.ofPlatform().name("catalog-", 0).daemon().factory());
     private final RatisLog log;
     private final CatalogService service;
+    private final PeerFilter peerFilter;
 
     private CatalogServer(CatalogConfig config, RpcTransport transport) throws IOException {
         this.transport = transport;
@@ -43,6 +45,7 @@ public final class CatalogServer implements AutoCloseable {
         log = new RatisLog(config, transport, store, executor);
         service = new CatalogService(
                 config, new CatalogRuntime(transport, store, log, executor, seed, new SecureRandom(), FenceRule.ALL));
+        peerFilter = new PeerFilter(transport.getClusterIdentity(), service::getClusterEvidence, seed != null);
     }
 
     /**
@@ -82,7 +85,7 @@ public final class CatalogServer implements AutoCloseable {
         Files.createDirectories(config.dataDirectory());
         transport.getClusterIdentity().bindDirectory(config.dataDirectory());
         CatalogServer server = new CatalogServer(config, transport);
-        server.log.start(server.service);
+        server.log.start(server.service, server.peerFilter);
         return server;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.StateArchive;
 import java.io.IOException;
@@ -274,6 +275,62 @@ class DiskRulesTest {
             cluster.startCatalog(0);
 
             assertCatalogHasFiles(cluster, tableId, WRITE_COUNT + 1);
+        }
+    }
+
+    @Test
+    void emptyReplicasIgnoreAReplicaOfAnotherCluster() throws IOException {
+        Path foreignDisk;
+        try (TestCluster other = new TestCluster(directory.resolve("other"), 3).startAll(1)) {
+            foreignDisk = other.getCatalogDirectory(other.waitForLeader());
+        }
+        try (TestCluster cluster = new TestCluster(directory, 3).startAll(3)) {
+            int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            for (int index = 0; index < 3; index++) {
+                cluster.stopCatalog(index);
+                FileUtils.deleteFully(cluster.getCatalogDirectory(index));
+            }
+            Files.move(foreignDisk, cluster.getCatalogDirectory(0));
+            for (int index = 0; index < 3; index++) {
+                cluster.startCatalog(index);
+            }
+
+            assertThat(cluster.waitForLeader()).isPositive();
+            TestTables.addPartitions(cluster.getWorker(0), tableId, 0, 1, true);
+            assertCatalogHasFiles(cluster, tableId, 1);
+        }
+    }
+
+    /** A change of a lifecycle is the only commit that the catalog takes without its witnesses. */
+    @Test
+    void oldDiskWithASupersededCommitIsArchived() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1).startAll(1)) {
+            int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            cluster.stopWorker(0);
+            cluster.startWorker(1);
+            TestCluster.waitUntil(cluster.getWorker(1)::isCaughtUp);
+            long supersededVersion = cluster.getWorker(1)
+                    .commitChanges(
+                            List.of(new Change.SetWorkerLifecycle("absent", WorkerLifecycle.REMOVED)), List.of(), false)
+                    .version();
+            cluster.stopAll();
+            Path oldDisk = Files.move(cluster.getCatalogDirectory(0), directory.resolve("old"));
+            cluster.startAll(1);
+            TestTables.addPartitions(cluster.getWorker(0), tableId, 0, 1, true);
+            cluster.stopCatalog(0);
+            FileUtils.deleteFully(cluster.getCatalogDirectory(0));
+            Files.move(oldDisk, cluster.getCatalogDirectory(0));
+            cluster.startCatalog(0);
+
+            TestTables.addPartitions(cluster.getWorker(0), tableId, 1, 1, true);
+            assertCatalogHasFiles(cluster, tableId, 2);
+            Path archive =
+                    findFiles(cluster.getCatalogDirectory(0), "raft-diverged").getFirst();
+            assertThat(StateArchive.readArchive(archive).getVersion()).isEqualTo(supersededVersion);
+            assertThat(cluster.getCatalog(0).listAlerts())
+                    .singleElement()
+                    .asString()
+                    .contains(archive.getFileName().toString());
         }
     }
 

@@ -19,6 +19,9 @@ public interface Connection {
     /** Returns the peer from the handshake. Throws IllegalStateException before the handshake has completed. */
     NodeIdentity getPeer();
 
+    /** Returns the id of the peer's cluster at the time of the handshake, or ClusterIdentity.UNKNOWN. */
+    long getPeerClusterId();
+
     /** Returns the highest protocol version that both nodes speak, or 0 before the handshake has completed. */
     int getProtocolVersion();
 

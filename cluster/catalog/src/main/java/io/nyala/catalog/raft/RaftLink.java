@@ -3,6 +3,7 @@ package io.nyala.catalog.raft;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
+import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
@@ -36,6 +37,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends Ratis's requests over the cluster's transport. The replicas therefore need no second port, have the same
@@ -49,12 +51,19 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     private final RpcTransport transport;
     private final Map<RaftPeerId, NodeAddress> addresses;
     private final VotingBarrier barrier;
+    private final PeerFilter peerFilter;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private volatile @Nullable LeaderState leaderState;
 
-    RaftLink(RpcTransport transport, Map<RaftPeerId, NodeAddress> addresses, VotingBarrier barrier) {
+    RaftLink(
+            RpcTransport transport,
+            Map<RaftPeerId, NodeAddress> addresses,
+            VotingBarrier barrier,
+            PeerFilter peerFilter) {
         this.transport = transport;
         this.addresses = addresses;
         this.barrier = barrier;
+        this.peerFilter = peerFilter;
     }
 
     static void checkMayVote(VotingBarrier barrier, RequestVoteRequestProto request) throws IOException {
@@ -92,6 +101,13 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
                 sendRequest(RaftMessages.APPEND_ENTRIES, request.getServerRequest(), request));
         FollowerInfo follower =
                 followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        LeaderState state = leaderState;
+        // Ratis's appender would handle this reply under the server's lock. A leader that is already stepping down
+        // holds that lock while it waits up to 5 s for its appenders, and cannot vote meanwhile.
+        if (follower != null && state != null && reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            state.onFollowerTerm(follower, reply.getTerm());
+            throw new IOException("%s has the later term %d".formatted(follower.getId(), reply.getTerm()));
+        }
         // Ratis never resends below a follower's match index, which an older disk invalidates. This call resets it.
         if (follower != null
                 && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
@@ -122,6 +138,7 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         followers.put(follower.getId(), follower);
+        leaderState = state;
         return LogAppender.newLogAppenderDefault(server, state, follower);
     }
 
@@ -154,15 +171,19 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     private byte[] sendRequest(int messageType, RaftRpcRequestProto header, MessageLite request) throws IOException {
         NodeAddress address = Objects.requireNonNull(addresses.get(RaftPeerId.valueOf(header.getReplyId())));
+        Connection connection = transport.getConnection(address, Lane.selectBySize(request.getSerializedSize()));
+        peerFilter.checkPeer(connection);
         try {
-            return transport
-                    .getConnection(address, Lane.selectBySize(request.getSerializedSize()))
+            byte[] reply = connection
                     .request(
                             messageType,
                             Unpooled.wrappedBuffer(request.toByteArray()),
                             ByteBufUtil::getBytes,
                             REQUEST_TIMEOUT)
                     .get();
+            // The first check may have preceded the handshake.
+            peerFilter.checkPeer(connection);
+            return reply;
         } catch (ExecutionException e) {
             throw new IOException(NyalaException.from(e).getMessage(), e);
         } catch (InterruptedException e) {

@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import java.io.Closeable;
@@ -59,6 +60,7 @@ final class RaftReplica implements Closeable {
 
     private final VotingBarrier barrier;
     private final RaftLink link;
+    private final ClusterIdentity clusterIdentity;
     private final CatalogStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -81,16 +83,18 @@ final class RaftReplica implements Closeable {
             List<NodeAddress> replicaAddresses,
             RpcTransport transport,
             CatalogStateMachine stateMachine,
-            RecoveryState localState)
+            RecoveryState localState,
+            PeerFilter peerFilter)
             throws IOException {
         this.stateMachine = stateMachine;
+        this.clusterIdentity = transport.getClusterIdentity();
         Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
         replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
         barrier = new VotingBarrier(
                 replicaAddresses.stream().map(NodeAddress::toString).toList(),
                 transport.getLocalAddress().toString(),
                 localState);
-        link = new RaftLink(transport, addresses, barrier);
+        link = new RaftLink(transport, addresses, barrier, peerFilter);
         Parameters parameters = new Parameters();
         parameters.put(TransportRpcType.FACTORY_PARAMETER, link, ServerFactory.class);
         server = RaftServer.newBuilder()
@@ -152,6 +156,7 @@ final class RaftReplica implements Closeable {
         return barrier.createStatus(
                         division.getInfo().getCurrentTerm(), getLastEntry(), serving && getLeaderTerm() != 0)
                 .setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
+                .setClusterId(clusterIdentity.getId())
                 .build();
     }
 

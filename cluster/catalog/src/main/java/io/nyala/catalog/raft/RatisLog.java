@@ -14,6 +14,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
@@ -22,6 +24,7 @@ import io.nyala.rpc.Payloads;
 import io.nyala.rpc.RpcTransport;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,8 +84,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         this.directory = config.dataDirectory().resolve("raft");
     }
 
-    public void start(CatalogService service) throws IOException {
-        startReplica(service);
+    public void start(CatalogService service, PeerFilter peerFilter) throws IOException {
+        startReplica(service, peerFilter);
         transport.registerHandler(
                 RaftMessages.READ_STATUS,
                 message -> message.respondWhenComplete(
@@ -91,11 +94,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 List.of(RaftMessages.REQUEST_VOTE, RaftMessages.APPEND_ENTRIES, RaftMessages.INSTALL_SNAPSHOT)) {
             transport.registerHandler(messageType, message -> {
                 byte[] payload = ByteBufUtil.getBytes(message.getPayload());
-                executor.execute(() -> handleRequest(messageType, message, payload));
+                executor.execute(() -> handleRequest(messageType, message, payload, peerFilter));
             });
         }
         supervisor = executor.submit(() -> {
-            superviseReplica(service);
+            superviseReplica(service, peerFilter);
             return null;
         });
     }
@@ -171,6 +174,23 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 .thenAccept(_ -> {});
     }
 
+    @Override
+    public CompletableFuture<Void> archiveState(MetadataState state) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        StateArchive.writeArchive(
+                                config.dataDirectory()
+                                        .resolve(SET_ASIDE_PREFIX + "-" + System.currentTimeMillis() + ".backup"),
+                                state);
+                        updateSetAsideAlerts();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                executor);
+    }
+
     /** Thread-safe. */
     public List<String> listAlerts() {
         return Stream.concat(setAsideAlerts.stream(), clusterMismatches.values().stream())
@@ -194,8 +214,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         return current;
     }
 
-    private void handleRequest(int messageType, InboundMessage message, byte[] payload) {
+    private void handleRequest(int messageType, InboundMessage message, byte[] payload, PeerFilter peerFilter) {
         try {
+            peerFilter.checkPeer(message.getConnection());
             message.respond(Unpooled.wrappedBuffer(
                     getReplica().handleRequest(messageType, payload).toByteArray()));
         } catch (IOException | RuntimeException e) {
@@ -207,21 +228,26 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         }
     }
 
-    private void startReplica(CatalogService service) throws IOException {
+    private void startReplica(CatalogService service, PeerFilter peerFilter) throws IOException {
         Path incompleteFile = config.dataDirectory().resolve(INCOMPLETE_FILE_NAME);
         if (!Files.exists(directory)) {
             DurableFiles.replaceFile(incompleteFile, new byte[0]);
         }
+        updateSetAsideAlerts();
+        RecoveryState localState = RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
+        CatalogStateMachine stateMachine =
+                new CatalogStateMachine(store, config.snapshotEntryCount(), executor, service::checkLeadership);
+        replica =
+                new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine, localState, peerFilter);
+    }
+
+    private void updateSetAsideAlerts() throws IOException {
         try (Stream<Path> paths = Files.list(config.dataDirectory())) {
             setAsideAlerts = paths.filter(
                             path -> String.valueOf(path.getFileName()).startsWith(SET_ASIDE_PREFIX))
                     .map(path -> "a log that the leader contradicted is kept in " + path.getFileName())
                     .toList();
         }
-        RecoveryState localState = RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
-        CatalogStateMachine stateMachine =
-                new CatalogStateMachine(store, config.snapshotEntryCount(), executor, service::checkLeadership);
-        replica = new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine, localState);
     }
 
     private void stopReplica() throws IOException {
@@ -232,21 +258,22 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         }
     }
 
-    private void superviseReplica(CatalogService service) throws InterruptedException {
+    private void superviseReplica(CatalogService service, PeerFilter peerFilter) throws InterruptedException {
         long startNanos = System.nanoTime();
         Duration delay = Duration.ZERO;
         while (!closed.await(delay.toNanos(), TimeUnit.NANOSECONDS)) {
             RaftReplica current = replica;
             try {
                 if (current == null || diverged || !current.isAlive()) {
-                    restartReplica(service);
+                    restartReplica(service, peerFilter);
                     startNanos = System.nanoTime();
                     continue;
                 }
                 current.compactLog();
                 boolean waitedForPeers = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos();
-                current.compareLogs(
-                        readPeerStatuses(), states -> waitedForPeers && service.hasElectionEvidence(states));
+                Map<String, ReplicaStatus> statuses =
+                        peerFilter.filterStatuses(current.getStatus(false), readPeerStatuses(peerFilter));
+                current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
                 if (current.getBarrier().isCaughtUp()) {
                     Files.deleteIfExists(config.dataDirectory().resolve(INCOMPLETE_FILE_NAME));
                 }
@@ -258,26 +285,26 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         }
     }
 
-    private void restartReplica(CatalogService service) throws IOException {
+    private void restartReplica(CatalogService service, PeerFilter peerFilter) throws IOException {
         stopReplica();
         if (diverged) {
             Files.move(directory, config.dataDirectory().resolve(SET_ASIDE_PREFIX + "-" + System.currentTimeMillis()));
             diverged = false;
         }
-        startReplica(service);
+        startReplica(service, peerFilter);
     }
 
-    private Map<String, ReplicaStatus> readPeerStatuses() {
+    private Map<String, ReplicaStatus> readPeerStatuses(PeerFilter peerFilter) {
         Map<String, CompletableFuture<Optional<ReplicaStatus>>> replies = new LinkedHashMap<>();
         config.replicaAddresses().stream()
                 .filter(address -> !address.equals(transport.getLocalAddress()))
-                .forEach(address -> replies.put(address.toString(), readPeerStatus(address)));
+                .forEach(address -> replies.put(address.toString(), readPeerStatus(address, peerFilter)));
         Map<String, ReplicaStatus> statuses = new LinkedHashMap<>();
         replies.forEach((name, reply) -> reply.join().ifPresent(status -> statuses.put(name, status)));
         return statuses;
     }
 
-    private CompletableFuture<Optional<ReplicaStatus>> readPeerStatus(NodeAddress address) {
+    private CompletableFuture<Optional<ReplicaStatus>> readPeerStatus(NodeAddress address, PeerFilter peerFilter) {
         return transport
                 .getConnection(address, Lane.CONTROL)
                 .request(
@@ -286,14 +313,21 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         payload -> Payloads.parse(ReplicaStatus.parser(), payload),
                         STATUS_TIMEOUT)
                 .handle((status, error) -> {
-                    clusterMismatches.compute(
-                            address,
-                            (_, _) -> error != null
-                                            && NyalaException.from(error) instanceof ConnectionClosedException closure
-                                            && closure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER
-                                    ? closure.getMessage()
-                                    : null);
+                    clusterMismatches.compute(address, (_, _) -> describeMismatch(address, status, error, peerFilter));
                     return Optional.ofNullable(status);
                 });
+    }
+
+    private static @Nullable String describeMismatch(
+            NodeAddress address, ReplicaStatus status, @Nullable Throwable error, PeerFilter peerFilter) {
+        if (error == null) {
+            return peerFilter.acceptsCluster(status.getClusterId())
+                    ? null
+                    : PeerFilter.describeRefusal(address.toString(), status.getClusterId());
+        }
+        return NyalaException.from(error) instanceof ConnectionClosedException closure
+                        && closure.getReason() == ConnectionClosedException.Reason.OTHER_CLUSTER
+                ? closure.getMessage()
+                : null;
     }
 }

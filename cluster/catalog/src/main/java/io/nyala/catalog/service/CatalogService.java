@@ -47,6 +47,7 @@ public final class CatalogService implements AutoCloseable {
     private volatile @Nullable ServingLeader leader;
     private volatile ElectionEvidence electionEvidence = ElectionEvidence.NONE;
     private volatile boolean awaitingFirstWorker;
+    private volatile ClusterEvidence clusterEvidence = ClusterEvidence.NONE;
     private long waitTickCount;
 
     public CatalogService(CatalogConfig config, CatalogRuntime runtime) {
@@ -90,6 +91,11 @@ public final class CatalogService implements AutoCloseable {
     }
 
     /** Thread-safe. */
+    public ClusterEvidence getClusterEvidence() {
+        return clusterEvidence;
+    }
+
+    /** Thread-safe. */
     public RecoveryStatus getRecoveryStatus() {
         return announcer.getAnnouncement().getRecovery();
     }
@@ -110,12 +116,14 @@ public final class CatalogService implements AutoCloseable {
         followLeadership();
         if (leader != null) {
             leader.handleTick();
+            publishRecoveryStatus(RecoveryMessages.createWitnessStatus(leader.listAwaitedWitnesses()));
             return;
         }
         if (verifier != null) {
             verifier.advanceVerification();
         }
         awaitingFirstWorker = verifier != null && verifier.isAwaitingFirstWorker();
+        clusterEvidence = ClusterEvidence.collect(workers);
         electionEvidence = ElectionEvidence.collect(
                 runtime.store().getState(),
                 workers.collectReports(announcer.getAnnouncement().getAnnouncementId()),
@@ -140,7 +148,10 @@ public final class CatalogService implements AutoCloseable {
     private void publishRecoveryStatus(RecoveryStatus status) {
         waitTickCount = status.getReason().isEmpty() ? 0 : waitTickCount + 1;
         if (waitTickCount % WARNING_TICK_COUNT == FIRST_WARNING_TICK_COUNT) {
-            LOG.warn("The catalog does not serve: {}", status.getReason());
+            LOG.warn(
+                    "The catalog {}: {}",
+                    leader == null ? "does not serve" : "refuses sync commits",
+                    status.getReason());
         }
         if (waitTickCount == 0 || waitTickCount >= FIRST_WARNING_TICK_COUNT) {
             announcer.announceRecoveryStatus(status);

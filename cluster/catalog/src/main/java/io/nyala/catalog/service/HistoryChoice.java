@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Chooses the state from which a new leader serves: one that has every commit of the leader's own, and for which the
- * nodes that it contains satisfy the RecoveryRule. No I/O.
+ * nodes that it contains satisfy the RecoveryRule. If there is none, disks whose last commits an earlier
+ * recovery has superseded count as empty. No I/O.
  *
  * @param knownStates the leader's own state, and then those that it has fetched from workers
  * @param clusterId the id on the leader's disk, which a state without an epoch must not replace by a new one
@@ -36,9 +38,16 @@ record HistoryChoice(
         Set<FenceRule> rules) {
     /** Returns the state to serve from, or empty if the leader must wait. */
     Optional<MetadataState> chooseState() {
+        return chooseState(RecoveryState.SILENT).or(() -> chooseState(RecoveryState.EMPTY));
+    }
+
+    /** @param supersededState what a node with superseded commits counts as */
+    private Optional<MetadataState> chooseState(RecoveryState supersededState) {
         List<MetadataState> verifiedStates = listCandidates()
-                .filter(state ->
-                        findAwaitedNodes(state).isEmpty() || !rules.contains(FenceRule.LEADER_WAITS_FOR_EVIDENCE))
+                .filter(state -> supersededState == RecoveryState.EMPTY || keepsCommits(state, knownStates.getFirst()))
+                .filter(state -> findAwaitedNodes(state, RecoveryState.EMPTY, supersededState)
+                                .isEmpty()
+                        || !rules.contains(FenceRule.LEADER_WAITS_FOR_EVIDENCE))
                 .toList();
         return verifiedStates.stream()
                 .filter(state -> verifiedStates.stream().allMatch(other -> keepsCommits(state, other)))
@@ -49,7 +58,8 @@ record HistoryChoice(
     boolean mayLackCommits(MetadataState chosen) {
         return chosen.getVersion() > 1
                 && (!abandonedNames.isEmpty()
-                        || !findAwaitedNodes(chosen, RecoveryState.SILENT).isEmpty());
+                        || !findAwaitedNodes(chosen, RecoveryState.SILENT, RecoveryState.SILENT)
+                                .isEmpty());
     }
 
     /** Explains why chooseState is empty. */
@@ -70,7 +80,7 @@ record HistoryChoice(
         }
         List<String> forkedNames = findForkedWorkers(best);
         return RecoveryMessages.createStatus(
-                findAwaitedNodes(best).stream()
+                findAwaitedNodes(best, RecoveryState.EMPTY, RecoveryState.EMPTY).stream()
                         .filter(name -> !forkedNames.contains(name))
                         .toList(),
                 forkedNames);
@@ -81,6 +91,7 @@ record HistoryChoice(
         MetadataState ownState = knownStates.getFirst();
         List<String> names = state.getWitnessNames();
         return !keepsCommits(state, ownState)
+                && !Histories.supersedesState(state, ownState)
                 && state.getLineage().getClusterId() == ownState.getLineage().getClusterId()
                 && names.stream()
                                 .map(reports::get)
@@ -94,7 +105,9 @@ record HistoryChoice(
     /** Returns the most advanced state first. */
     private Stream<MetadataState> listCandidates() {
         return knownStates.stream()
-                .filter(state -> state.getVersion() > 0 && keepsCommits(state, knownStates.getFirst()))
+                .filter(state -> state.getVersion() > 0)
+                .filter(state -> keepsCommits(state, knownStates.getFirst())
+                        || Histories.supersedesState(state, knownStates.getFirst()))
                 .filter(state -> clusterId == ClusterIdentity.UNKNOWN
                         || clusterId == state.getLineage().getClusterId()
                         || !rules.contains(FenceRule.LEADER_KEEPS_FORKED_HISTORY))
@@ -106,47 +119,55 @@ record HistoryChoice(
      * A state without witnesses satisfies the RecoveryRule without any worker. It may be served only as the leader's own
      * seed, and not if a worker shows that the cluster has got further.
      */
-    private boolean isNewCluster(MetadataState state) {
-        return state == knownStates.getFirst()
+    private boolean isNewCluster(MetadataState candidate) {
+        return candidate == knownStates.getFirst()
                 && knownStates.stream()
-                        .noneMatch(other ->
-                                Histories.containsCommits(other, state) && !Histories.containsState(state, other));
+                        .noneMatch(known -> Histories.containsCommits(known, candidate)
+                                && !Histories.containsState(candidate, known));
     }
 
     private boolean keepsCommits(MetadataState state, MetadataState other) {
         return Histories.containsCommits(state, other) || !rules.contains(FenceRule.LEADER_KEEPS_FORKED_HISTORY);
     }
 
-    private List<String> findAwaitedNodes(MetadataState candidate) {
-        return findAwaitedNodes(candidate, RecoveryState.EMPTY);
-    }
-
     /** @param emptyState what an empty disk counts as */
-    private List<String> findAwaitedNodes(MetadataState candidate, RecoveryState emptyState) {
+    private List<String> findAwaitedNodes(
+            MetadataState candidate, RecoveryState emptyState, RecoveryState supersededState) {
         List<MetadataState> coveredStates = listCoveredStates(candidate);
+        List<MetadataState> supersededStates = listSupersededStates(candidate);
+        RecoveryState uncoveredReplicaState =
+                supersededStates.contains(knownStates.getFirst()) ? supersededState : RecoveryState.SILENT;
         UnaryOperator<RecoveryState> countState = state -> state == RecoveryState.EMPTY ? emptyState : state;
         Map<String, RecoveryState> countedReplicas = new LinkedHashMap<>(replicaStates);
         countedReplicas.replaceAll((name, state) -> countState.apply(
                 abandonedNames.contains(name)
                         ? RecoveryState.EMPTY
-                        : coveredStates.contains(knownStates.getFirst()) ? state : RecoveryState.SILENT));
+                        : state == RecoveryState.SILENT || coveredStates.contains(knownStates.getFirst())
+                                ? state
+                                : uncoveredReplicaState));
+        Function<String, RecoveryState> witnessStates = name -> {
+            WorkerReport report = reports.get(name);
+            if (report == null) {
+                return abandonedNames.contains(name) ? RecoveryState.EMPTY : RecoveryState.SILENT;
+            } else if (isContained(report, coveredStates)) {
+                return RecoveryState.fromAnswer(report.getCaughtUp(), report.getEmptyDisk());
+            }
+            return isContained(report, supersededStates) ? supersededState : RecoveryState.SILENT;
+        };
         return coveredStates.stream()
                 .filter(state -> state == candidate || !Histories.containsState(candidate, state))
-                .flatMap(state -> RecoveryRule.findAwaitedNodes(
-                        countedReplicas,
-                        state.getWitnesses(),
-                        name -> countState.apply(getWitnessState(name, coveredStates)))
-                        .stream())
+                .flatMap(
+                        state -> RecoveryRule.findAwaitedNodes(
+                                countedReplicas, state.getWitnesses(), witnessStates.andThen(countState))
+                                .stream())
                 .distinct()
                 .toList();
     }
 
-    private RecoveryState getWitnessState(String name, List<MetadataState> coveredStates) {
-        WorkerReport report = reports.get(name);
-        if (report == null || !isContained(report, coveredStates)) {
-            return abandonedNames.contains(name) ? RecoveryState.EMPTY : RecoveryState.SILENT;
-        }
-        return RecoveryState.fromAnswer(report.getCaughtUp(), report.getEmptyDisk());
+    private List<MetadataState> listSupersededStates(MetadataState candidate) {
+        return knownStates.stream()
+                .filter(state -> Histories.supersedesState(candidate, state))
+                .toList();
     }
 
     /**
@@ -165,7 +186,9 @@ record HistoryChoice(
     }
 
     private List<String> findForkedWorkers(MetadataState candidate) {
-        List<MetadataState> coveredStates = listCoveredStates(candidate);
+        List<MetadataState> coveredStates = Stream.concat(
+                        listCoveredStates(candidate).stream(), listSupersededStates(candidate).stream())
+                .toList();
         return reports.entrySet().stream()
                 .filter(report ->
                         isContained(report.getValue(), knownStates) && !isContained(report.getValue(), coveredStates))

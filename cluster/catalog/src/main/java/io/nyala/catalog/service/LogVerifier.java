@@ -105,6 +105,12 @@ final class LogVerifier {
         }
         if (chosen == state) {
             startEpoch(choice.mayLackCommits(chosen));
+        } else if (Histories.supersedesState(chosen, state)) {
+            LOG.error(
+                    "Version {} of the catalog has commits that an earlier recovery superseded; archiving it, and recovering version {} from a worker",
+                    state.getVersion(),
+                    chosen.getVersion());
+            runStep(runtime.log().archiveState(state).thenCompose(_ -> adoptState(state, chosen)));
         } else {
             LOG.warn(
                     "The catalog at version {} lacks commits that a worker has at version {}; recovering from that worker",

@@ -26,15 +26,30 @@ final class RecoveryMessages {
     }
 
     static String describeBlockedCommit(List<String> witnessNames, List<String> awaitedNames, boolean sync) {
-        return ("the catalog cannot reach a majority of the witnesses %s, and waits for %s; %s. Start them, or power them off"
-                        + " and run \"nyala recover --powered-off %s\"")
+        return "the catalog cannot reach a majority of the witnesses %s, and waits for %s; %s. %s"
                 .formatted(
                         witnessNames,
                         String.join(", ", awaitedNames),
                         sync
                                 ? "sync_mode requires that majority"
                                 : "a durable commit requires that majority, or three catalog replicas",
-                        String.join(",", awaitedNames));
+                        describeWitnessOverride(awaitedNames));
+    }
+
+    /** Returns the status of a serving leader. */
+    static RecoveryStatus createWitnessStatus(List<String> awaitedNames) {
+        return awaitedNames.isEmpty()
+                ? RecoveryStatus.getDefaultInstance()
+                : RecoveryStatus.newBuilder()
+                        .addAllAwaitedNames(awaitedNames)
+                        .setReason("sync writes wait for the witnesses %s. %s"
+                                .formatted(String.join(", ", awaitedNames), describeWitnessOverride(awaitedNames)))
+                        .build();
+    }
+
+    private static String describeWitnessOverride(List<String> awaitedNames) {
+        return "Start them, or power them off and run \"nyala recover --powered-off %s\""
+                .formatted(String.join(",", awaitedNames));
     }
 
     static RecoveryStatus createCatalogForkStatus(long version) {

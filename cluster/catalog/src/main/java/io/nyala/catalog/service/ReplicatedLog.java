@@ -7,6 +7,7 @@ import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.state.ChangeWriter;
+import io.nyala.metadata.state.MetadataState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,9 @@ public interface ReplicatedLog {
 
     /** Completes once every replica has every entry that was committed before this call, and fails after a timeout. */
     CompletableFuture<Void> awaitFullReplication();
+
+    /** Keeps state on this replica's disk, and raises an alert. Call before an entry replaces it by another history. */
+    CompletableFuture<Void> archiveState(MetadataState state);
 
     default CompletableFuture<CommitResponse> appendCommit(CommitRequest request) {
         return appendEntry(CatalogEntry.newBuilder()

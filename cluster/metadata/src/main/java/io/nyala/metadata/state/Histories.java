@@ -26,6 +26,17 @@ public final class Histories {
     }
 
     /**
+     * Whether other has commits that state lacks, all of them in an epoch that a recovery in the history of state has
+     * ended. That recovery had evidence that they were not acknowledged, or an operator's command.
+     */
+    public static boolean supersedesState(MetadataState state, MetadataState other) {
+        long epochId = other.lineage.getEpochId();
+        return epochId != state.lineage.getEpochId()
+                && state.lineage.epochs().stream().anyMatch(epoch -> epoch.id() == epochId)
+                && !containsCommits(state, other);
+    }
+
+    /**
      * Whether state has every commit of other. other may still have later bookkeeping of its own, such as the start of
      * an epoch in which nothing was committed.
      */

@@ -110,7 +110,7 @@ final class CatalogLink implements AutoCloseable {
         return endpoints.stream().map(endpoint -> endpoint.address).toList();
     }
 
-    /** Returns why the reachable catalog replicas do not serve. Its reason is empty if one does, or none is reachable. */
+    /** Returns what the reachable catalog replicas wait for. Its reason is empty if they do not wait. */
     RecoveryStatus getRecoveryStatus() {
         return recoveryStatus;
     }

@@ -117,7 +117,12 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         if (!workers.isEmpty()) {
             String name =
                     workers.get(Math.floorMod(nextPeerIndex++, workers.size())).name();
-            pollWitness(name, false).thenCompose(reply -> catchUpFromWitness(name, reply.getPosition()));
+            pollWitness(name, false).thenAccept(reply -> {
+                // The first copy sets the cluster id, and a peer that has not caught up may be of another cluster.
+                if (reply.getCaughtUp() || getState().getVersion() > 0) {
+                    catchUpFromWitness(name, reply.getPosition());
+                }
+            });
         }
     }
 

@@ -264,12 +264,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return replica.haltReason;
     }
 
-    /** Returns the nodes for which reads or writes wait, and why. The reason is empty while the catalog serves. */
+    /** Returns the nodes for which reads or writes wait, and why. The reason is empty if nothing waits. */
     public RecoveryStatus getRecoveryStatus() {
         List<String> awaitedNames = fence.getAwaitedNames();
-        if (isCatalogReachable()) {
-            return RecoveryStatus.getDefaultInstance();
-        } else if (!link.getRecoveryStatus().getReason().isEmpty() || awaitedNames.isEmpty()) {
+        if (isCatalogReachable() || !link.getRecoveryStatus().getReason().isEmpty() || awaitedNames.isEmpty()) {
             return link.getRecoveryStatus();
         }
         return RecoveryStatus.newBuilder()

@@ -90,7 +90,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         protocolVersion = commonProtocolVersion;
     }
 
-    long getPeerClusterId() {
+    @Override
+    public long getPeerClusterId() {
         return peerClusterId;
     }
 

@@ -62,6 +62,11 @@ final class SimulatedConnection implements Connection {
     }
 
     @Override
+    public long getPeerClusterId() {
+        return peerClusterId;
+    }
+
+    @Override
     public NodeIdentity getPeer() {
         return Objects.requireNonNull(peer, "the handshake has not completed");
     }

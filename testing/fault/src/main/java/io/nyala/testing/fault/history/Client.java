@@ -3,6 +3,7 @@ package io.nyala.testing.fault.history;
 import io.nyala.testing.fault.history.Event.Call;
 import io.nyala.testing.fault.history.Event.Outcome;
 import io.nyala.testing.fault.history.Event.RowGroup;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -142,10 +145,10 @@ final class Client implements AutoCloseable {
             executeSql("SET sync_mode = " + (isSync ? "on" : "off"));
             executeSql("SET load_label = '%s'".formatted(kind == WriteKind.LOAD ? "load-" + writeId : ""));
             for (String sql : statements.subList(0, statements.size() - 1)) {
-                executeSql(sql);
+                executeWriteStatement(sql, writeId);
             }
             outcome = Outcome.UNKNOWN;
-            executeSql(statements.getLast());
+            executeWriteStatement(statements.getLast(), writeId);
             outcome = Outcome.ACKNOWLEDGED;
             hasWriteAfterLastRead = true;
         } catch (SQLException e) {
@@ -163,6 +166,20 @@ final class Client implements AutoCloseable {
             }
         }
         return outcome;
+    }
+
+    private void executeWriteStatement(String sql, int writeId) throws SQLException {
+        if (!sql.startsWith("COPY")) {
+            executeSql(sql);
+            return;
+        }
+        byte[] input = WriteKind.createCopyInput(writeId).getBytes(StandardCharsets.UTF_8);
+        CopyIn copy = Objects.requireNonNull(connection)
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn(sql);
+        copy.writeToCopy(input, 0, input.length);
+        copy.endCopy();
     }
 
     void executeSql(String sql) throws SQLException {

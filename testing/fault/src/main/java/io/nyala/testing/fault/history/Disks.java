@@ -1,9 +1,7 @@
 package io.nyala.testing.fault.history;
 
-import io.nyala.catalog.CatalogServer;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.common.FileTrees;
-import io.nyala.rpc.ClusterIdentity;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -117,19 +115,12 @@ final class Disks {
         resizeVolume(cluster.getDataDirectory(name), VOLUME_BYTES);
     }
 
-    boolean hasForeignId(String catalogName) throws IOException {
-        Path idFile = Path.of(CatalogServer.DIRECTORY_NAME, ClusterIdentity.FILE_NAME);
-        Path ownFile = cluster.getDataDirectory(catalogName).resolve(idFile);
-        return Files.exists(ownFile)
-                && Files.mismatch(ownFile, getForeignDisk(catalogName).resolve(idFile)) < 0;
-    }
-
     private Path getForeignDisk(String name) {
         return new ClusterDirectory(cluster.getDirectory().getRoot().resolve(FOREIGN_CLUSTER))
                 .getDataDirectory(cluster.getNode(name));
     }
 
-    void eraseDisk(String name) throws IOException, InterruptedException {
+    private void eraseDisk(String name) throws IOException, InterruptedException {
         runCommand("find", cluster.getDataDirectory(name).toString(), "-mindepth", "1", "-delete");
     }
 

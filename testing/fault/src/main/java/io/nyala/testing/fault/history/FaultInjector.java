@@ -35,7 +35,7 @@ final class FaultInjector {
     private final LocalCluster nodes;
     private final HistoryFile history;
     private final Disks disks;
-    private final OperatorProcedures operator;
+
     /** The workers that no round has removed. Changes only between rounds. */
     private final List<String> workerNames;
 
@@ -47,7 +47,7 @@ final class FaultInjector {
         this.nodes = cluster.nodes();
         this.history = history;
         this.disks = new Disks(nodes);
-        this.operator = new OperatorProcedures(nodes, disks, history);
+
         this.workerNames = new ArrayList<>(nodes.getWorkerNames());
         for (List<String> names : List.of(nodes.getWorkerNames(), nodes.getCatalogNames())) {
             for (String name : names) {
@@ -75,7 +75,7 @@ final class FaultInjector {
         try {
             runConcurrently(tasks);
             reportExitedNodes(faults);
-            operator.applyProcedures(faults, workerNames);
+
             removedNames.forEach(name -> Await.waitUntil(
                     name + " exits after its removal",
                     () -> nodes.findProcess(name).isEmpty()));
@@ -93,7 +93,7 @@ final class FaultInjector {
             history.appendEvent(new Event.Restoration(restoredNames, endMillis, history.getElapsedMillis()));
             awaitCatchUp();
             return true;
-        } catch (ExecutionException | IOException | NyalaException | AssertionError e) {
+        } catch (ExecutionException | NyalaException | AssertionError e) {
             history.appendEvent(new Event.Incident("P6", "no recovery from " + faults + ": " + e.getMessage()));
             return false;
         } finally {

@@ -87,6 +87,9 @@ final class Workload {
             startWriter(kind, 3000);
         }
         startWriter(WriteKind.ALTER, 2000);
+        startWriter(WriteKind.COPY, 2000);
+        startWriter(WriteKind.TEMPORARY_APPEND, 1000);
+        startWriter(WriteKind.UNDROP, 1000);
     }
 
     void stopClients() {

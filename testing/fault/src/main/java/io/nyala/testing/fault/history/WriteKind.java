@@ -9,6 +9,12 @@ enum WriteKind {
     LOAD,
     /** A single INSERT into the partitions that OVERWRITE replaces. */
     APPEND,
+    /** As APPEND, with COPY FROM STDIN. */
+    COPY,
+    /** Fills and changes a temporary table in several commits, and then appends its rows as APPEND does. */
+    TEMPORARY_APPEND,
+    /** Fills a new table, drops it and restores it in separate commits, and then moves its rows to the table of APPEND. */
+    UNDROP,
     /** Replaces partitions by their own rows and new ones, so a missed conflict erases another write. */
     OVERWRITE,
     /** A single INSERT into ledger, which the next four kinds copy in one statement and remove in a later one. */
@@ -44,6 +50,24 @@ enum WriteKind {
                         "INSERT INTO receipts VALUES (%d, 2, %d)".formatted(writeId, writeId / LOADS_PER_EPOCH),
                         "COMMIT");
             case APPEND -> List.of("INSERT INTO revisions " + revisions);
+            case COPY -> List.of("COPY revisions FROM STDIN");
+            case TEMPORARY_APPEND ->
+                List.of(
+                        "DISCARD TEMP",
+                        "CREATE TEMP TABLE pending AS SELECT %d::bigint AS write_id, -id AS part FROM facts WHERE id <= 24"
+                                .formatted(writeId),
+                        "COPY pending FROM STDIN",
+                        "DELETE FROM pending WHERE part BETWEEN -23 AND 0",
+                        "INSERT INTO revisions SELECT write_id, greatest(part, 0) FROM pending");
+            case UNDROP ->
+                List.of(
+                        "CREATE TABLE dropped_%d (write_id, part) AS %s".formatted(writeId, revisions),
+                        "DROP TABLE dropped_" + writeId,
+                        "UNDROP TABLE dropped_" + writeId,
+                        createBegin(writeId),
+                        "INSERT INTO revisions SELECT * FROM dropped_" + writeId,
+                        "DROP TABLE dropped_" + writeId,
+                        "COMMIT");
             case OVERWRITE ->
                 List.of("INSERT OVERWRITE revisions SELECT write_id, part FROM revisions UNION ALL " + revisions);
             case LEDGER_APPEND -> List.of("INSERT INTO ledger " + revisions);
@@ -110,6 +134,11 @@ enum WriteKind {
         return transaction;
     }
 
+    /** Returns the input of each COPY statement of a write. */
+    static String createCopyInput(int writeId) {
+        return "%1$d\t0\n%1$d\t1\n".formatted(writeId);
+    }
+
     private static String createBegin(int writeId) {
         return writeId % 2 == 0 ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ";
     }
@@ -123,7 +152,7 @@ enum WriteKind {
     String getSetName() {
         return switch (this) {
             case LOAD -> "loads";
-            case APPEND, OVERWRITE -> "revisions";
+            case APPEND, COPY, TEMPORARY_APPEND, UNDROP, OVERWRITE -> "revisions";
             case LEDGER_APPEND, READ_OVERWRITE, READ_TRUNCATE, READ_DROP_PARTITION, READ_DROP_TABLE -> "ledger";
             case UPDATE_ROWS, DELETE_ROWS, MERGE_ROWS -> "balances";
             case UPDATE_LIST -> "lists";

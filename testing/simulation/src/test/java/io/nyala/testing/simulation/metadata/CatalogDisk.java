@@ -13,6 +13,7 @@ final class CatalogDisk {
     record Entry(long term, @Nullable CatalogEntry content) {}
 
     final List<Entry> entries = new ArrayList<>();
+    final List<MetadataState> archivedStates = new ArrayList<>();
     long term;
     String votedFor = "";
     long clusterId;

@@ -61,6 +61,7 @@ final class RecoveryRun implements AutoCloseable {
     private final Map<String, CatalogDisk> savedCatalogDisks = new HashMap<>();
     private final List<Registration> partitions = new ArrayList<>();
     private MetadataState backup = MetadataState.INITIAL;
+    private boolean hadForeignMajority;
 
     /** Returns once the table has a row, and copies of all disks are saved. */
     RecoveryRun(long seed, int replicaCount, int workerCount, Set<FenceRule> rules) {
@@ -165,6 +166,8 @@ final class RecoveryRun implements AutoCloseable {
                         default -> new CatalogDisk();
                     });
         }
+        hadForeignMajority |=
+                cluster.catalog.names.stream().filter(this::hasForeignDisk).count() > cluster.catalog.names.size() / 2;
         if (countDamagedDisks(damagedDisks, "catalog") > 1) {
             workload.durableRows.clear();
         }
@@ -263,7 +266,7 @@ final class RecoveryRun implements AutoCloseable {
     private void finishRun(boolean mayFork) {
         healNetwork();
         resumeNodes(nodeNames);
-        nodeNames.stream().filter(this::isForeign).toList().forEach(this::restartWithEmptyDisk);
+        nodeNames.stream().filter(this::hasForeignDisk).toList().forEach(this::restartWithEmptyDisk);
         startNodes(nodeNames);
         if (mayFork) {
             simulator.runFor(OPERATOR_DELAY);
@@ -272,8 +275,10 @@ final class RecoveryRun implements AutoCloseable {
                 .filter(name -> !workload.removedNames.contains(name))
                 .toList();
         simulator.runUntil("the cluster serves", SETTLE_TIMEOUT, () -> {
-            if (mayFork) {
+            if (hadForeignMajority) {
                 eraseForeignReplicas();
+            }
+            if (mayFork) {
                 resolveForks();
             }
             MetadataState state = cluster.catalog
@@ -322,6 +327,8 @@ final class RecoveryRun implements AutoCloseable {
                         .service
                         .getRecoveryStatus()
                         .getCatalogForked())) {
+            System.out.println("OPX catalogfork "
+                    + nodeNames.stream().map(this::describeNode).toList());
             cluster.catalog.names.forEach(this::restartWithEmptyDisk);
             simulator.runFor(OPERATOR_DELAY);
         }
@@ -329,6 +336,7 @@ final class RecoveryRun implements AutoCloseable {
             WorkerMetadataService service = cluster.getService(name);
             if (cluster.getDisk(name).readMarker(Marker.FORKED).isPresent()
                     || service.getRecoveryStatus().getForkedNamesList().contains(name)) {
+                System.out.println("OPX worker " + service.getHaltReason().isDone());
                 restartWithEmptyDisk(name);
             } else if (service.getHaltReason().isDone()) {
                 // It has halted because most catalog replicas were foreign.
@@ -346,12 +354,14 @@ final class RecoveryRun implements AutoCloseable {
         startNodes(List.of(name));
     }
 
-    /** An empty disk joins the cluster of the first node that it hears from, which may be a foreign one. */
+    /** An empty replica may join the cluster of two foreign ones. */
     private boolean isForeign(String name) {
         long clusterId = cluster.network.getProcess(name).getClusterIdentity().getId();
-        return (clusterId != 0 && clusterId != cluster.clusterId)
-                || damagedDisks.get(name) == Disk.FOREIGN
-                || damagedDisks.get(name) == Disk.FOREIGN_WITHOUT_ID;
+        return (clusterId != 0 && clusterId != cluster.clusterId) || hasForeignDisk(name);
+    }
+
+    private boolean hasForeignDisk(String name) {
+        return damagedDisks.get(name) == Disk.FOREIGN || damagedDisks.get(name) == Disk.FOREIGN_WITHOUT_ID;
     }
 
     private boolean isCaughtUp(String name) {

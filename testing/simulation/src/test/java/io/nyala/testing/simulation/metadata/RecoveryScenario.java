@@ -40,6 +40,9 @@ enum RecoveryScenario {
     ABORT_IS_LOST_BEFORE_THE_COMMIT(1, 5, RecoveryScenario::loseAbort),
     LOST_COMMIT_RETURNS_AFTER_ITS_ABORT(1, 5, RecoveryScenario::recoverAbortedCommit),
     EPOCH_WITH_AN_OPEN_WRITE_IS_LOST(3, 5, RecoveryScenario::loseEpoch),
+    EMPTY_REPLICAS_BESIDE_A_FOREIGN_MACHINE(3, 3, RecoveryScenario::startEmptyReplicasBesideForeignMachine),
+    EMPTY_WORKERS_BESIDE_A_FOREIGN_WORKER(3, 3, RecoveryScenario::startEmptyWorkersBesideForeignWorker),
+    OLD_CATALOG_DISK_HAS_A_SUPERSEDED_COMMIT(1, 3, RecoveryScenario::restoreSupersededCommit),
     OPERATOR_ABANDONS_INTACT_MACHINE(3, 3, RecoveryScenario::abandonIntactMachine);
 
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
@@ -268,6 +271,53 @@ enum RecoveryScenario {
         if (hasBegun && writeId == lostWriteId.join()) {
             run.workload.violations.add("two open writes have the id " + writeId);
         }
+    }
+
+    /** The intact workers are first cut off, and then let the two replicas serve beside the foreign one. */
+    private static void startEmptyReplicasBesideForeignMachine(RecoveryRun run) {
+        run.isolateNodes(List.of("worker-1", "worker-2"));
+        run.killNodes(List.of("catalog-0", "catalog-1", "catalog-2", "worker-0"));
+        Stream.of("catalog-0", "worker-0").forEach(name -> run.replaceDisk(name, Disk.FOREIGN));
+        Stream.of("catalog-1", "catalog-2").forEach(name -> run.replaceDisk(name, Disk.EMPTY));
+        run.startNodes(run.nodeNames);
+        run.runClients(RECOVERY_TIME);
+        run.healNetwork();
+        run.runClients(RECOVERY_TIME);
+        assertThat(run.waitFor(run.workload.startAppend("worker-1", true))).isTrue();
+    }
+
+    private static void startEmptyWorkersBesideForeignWorker(RecoveryRun run) {
+        run.killNodes(run.nodeNames);
+        run.replaceDisk("worker-0", Disk.FOREIGN);
+        Stream.of("worker-1", "worker-2").forEach(name -> run.replaceDisk(name, Disk.EMPTY));
+        run.startNodes(run.cluster.getWorkerNames());
+        run.runClients(RECOVERY_TIME);
+        assertThat(run.cluster.getService("worker-1").getSnapshot().getVersion())
+                .isZero();
+    }
+
+    /** A copy of the catalog's disk has an unacknowledged commit, which a recovery has superseded since. */
+    private static void restoreSupersededCommit(RecoveryRun run) {
+        long writeId = beginWrite(run, "worker-0");
+        run.addPartition("catalog-0 to all", (sender, _) -> sender.equals("catalog-0"));
+        CompletableFuture<CommitResult> commit =
+                run.workload.commitRow(run.cluster.getService("worker-0"), writeId, true);
+        run.simulator.runFor(Duration.ofMillis(500));
+        run.saveDisks();
+        MetadataState supersededState =
+                run.cluster.catalog.getReplica("catalog-0").store.getState();
+        run.killNodes(run.cluster.catalog.names);
+        run.replaceDisk("catalog-0", Disk.EMPTY);
+        assertThat(run.waitFor(commit)).isFalse();
+        restartCatalogWithoutPendingDeltas(run);
+        assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
+        run.killNodes(run.cluster.catalog.names);
+        run.replaceDisk("catalog-0", Disk.OLD);
+        run.startNodes(run.nodeNames);
+        assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
+        assertThat(run.cluster.catalog.disks.get("catalog-0").archivedStates)
+                .extracting(MetadataState::getPosition)
+                .contains(supersededState.getPosition());
     }
 
     private static long beginWrite(RecoveryRun run, String workerName) {

@@ -78,8 +78,23 @@ final class SimulatedCatalog {
         return findLeader().map(leader -> leader.process.getLocalIdentity().name());
     }
 
-    /** Runs handler on another replica of the same cluster, and passes its result back unless that is null. */
+    /** As sendRequest, for a Raft request, which both replicas' PeerFilter must accept. */
     <T> void callReplica(
+            SimulatedRaft caller, String name, Function<SimulatedRaft, @Nullable T> handler, Consumer<T> listener) {
+        sendRequest(
+                caller,
+                name,
+                callee -> acceptsPeer(caller, callee) && acceptsPeer(callee, caller) ? handler.apply(callee) : null,
+                listener);
+    }
+
+    private static boolean acceptsPeer(SimulatedRaft replica, SimulatedRaft peer) {
+        return replica.peerFilter.acceptsCluster(
+                peer.process.getClusterIdentity().getId());
+    }
+
+    /** Runs handler on another replica of the same cluster, and passes its result back unless that is null. */
+    <T> void sendRequest(
             SimulatedRaft caller, String name, Function<SimulatedRaft, @Nullable T> handler, Consumer<T> listener) {
         SimulatedRaft callee = replicas.get(name);
         if (callee != null) {

@@ -3,6 +3,7 @@ package io.nyala.testing.simulation.metadata;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.proto.ReplicaStatus;
+import io.nyala.catalog.raft.PeerFilter;
 import io.nyala.catalog.raft.VotingBarrier;
 import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.CatalogRuntime;
@@ -15,6 +16,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.testing.simulation.SimulatedNetwork;
 import io.nyala.testing.simulation.SimulatedTransport;
 import io.nyala.testing.simulation.Simulator;
@@ -52,6 +54,7 @@ final class SimulatedRaft implements ReplicatedLog {
     final SimulatedTransport process;
     final CatalogStore store = new CatalogStore();
     final CatalogService service;
+    final PeerFilter peerFilter;
     private final SimulatedCatalog catalog;
     private final Simulator simulator;
     private final String name;
@@ -103,6 +106,7 @@ final class SimulatedRaft implements ReplicatedLog {
                 .addListener(() -> disk.clusterId = process.getClusterIdentity().getId());
         service = new CatalogService(
                 config, new CatalogRuntime(process, store, this, process, disk.seed, simulator.getRandom(), rules));
+        peerFilter = new PeerFilter(process.getClusterIdentity(), service::getClusterEvidence, disk.seed != null);
         process.scheduleRepeating(TICK_INTERVAL, this::handleTick);
     }
 
@@ -166,6 +170,12 @@ final class SimulatedRaft implements ReplicatedLog {
                 && followers.values().stream().allMatch(follower -> tick - follower.answerTick < RESPONSIVE_TICK_COUNT);
     }
 
+    @Override
+    public CompletableFuture<Void> archiveState(MetadataState state) {
+        disk.archivedStates.add(state);
+        return CompletableFuture.completedFuture(null);
+    }
+
     private VotingBarrier createBarrier(RecoveryState localState) {
         return new VotingBarrier(
                 catalog.names.stream().map(SimulatedRaft::formatAddress).toList(), formatAddress(name), localState);
@@ -192,12 +202,13 @@ final class SimulatedRaft implements ReplicatedLog {
 
     /** Gives the barrier the answers to the previous poll, and sends the next. */
     private void compareLogs() {
-        if (hasLeader() || peerStatuses.size() < 2) {
+        Map<String, ReplicaStatus> acceptedStatuses = peerFilter.filterStatuses(getStatus(), peerStatuses);
+        if (hasLeader() || acceptedStatuses.size() < 2) {
             stallStartTick = tick;
         }
         barrier.recordStatuses(
                 disk.getLastEntry(),
-                peerStatuses,
+                acceptedStatuses,
                 tick - stallStartTick > STALLED_TICK_COUNT,
                 states -> tick > FULL_COMPARISON_TICK_COUNT && service.hasElectionEvidence(states),
                 FIRST_WALL_CLOCK_MILLIS + simulator.getNanos() / 1_000_000);
@@ -206,16 +217,19 @@ final class SimulatedRaft implements ReplicatedLog {
         statusTick = tick + (barrier.isCaughtUp() ? STATUS_TICK_COUNT : 1);
         Map<String, ReplicaStatus> statuses = new TreeMap<>();
         peerStatuses = statuses;
-        callPeers(
-                peer -> peer.barrier
-                        .createStatus(
-                                peer.disk.term, peer.disk.getLastEntry(), peer.service.isServing() && peer.leading)
-                        .build(),
-                (peerName, status) -> {
-                    if (statuses == peerStatuses) {
-                        statuses.put(formatAddress(peerName), status);
-                    }
-                });
+        for (String peerName : peerNames) {
+            catalog.sendRequest(this, peerName, SimulatedRaft::getStatus, status -> {
+                if (statuses == peerStatuses) {
+                    statuses.put(formatAddress(peerName), status);
+                }
+            });
+        }
+    }
+
+    private ReplicaStatus getStatus() {
+        return barrier.createStatus(disk.term, disk.getLastEntry(), service.isServing() && leading)
+                .setClusterId(process.getClusterIdentity().getId())
+                .build();
     }
 
     private void resetElectionTimer() {

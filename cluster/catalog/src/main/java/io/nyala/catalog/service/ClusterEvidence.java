@@ -1,0 +1,48 @@
+package io.nyala.catalog.service;
+
+import io.nyala.metadata.state.WitnessSet;
+import io.nyala.rpc.ClusterIdentity;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the workers that are connected to a catalog replica show about the identity of its cluster.
+ *
+ * @param confirmedId the id of a worker that has caught up, or that a majority of its witnesses does not contradict, or
+ *     else UNKNOWN. Of several such ids it is the one of the most workers.
+ * @param hasOnlyEmptyWorkers whether there are workers, and none of them has an id
+ */
+public record ClusterEvidence(long confirmedId, boolean hasOnlyEmptyWorkers) {
+    static final ClusterEvidence NONE = new ClusterEvidence(ClusterIdentity.UNKNOWN, false);
+
+    static ClusterEvidence collect(WorkerRegistry workers) {
+        Map<String, Long> idsByName = new HashMap<>();
+        workers.getConnectedWorkers()
+                .forEach(worker ->
+                        idsByName.put(worker.getName(), worker.connection().getPeerClusterId()));
+        workers.getAbandonedNames().forEach(name -> idsByName.put(name, ClusterIdentity.UNKNOWN));
+        long confirmedId = workers.getConnectedWorkers()
+                .filter(worker -> worker.report().getCaughtUp() || hasWitnessMajority(worker, idsByName))
+                .map(worker -> worker.connection().getPeerClusterId())
+                .filter(id -> id != ClusterIdentity.UNKNOWN)
+                .distinct()
+                .max(Comparator.comparingInt(id -> Collections.frequency(idsByName.values(), id)))
+                .orElse(ClusterIdentity.UNKNOWN);
+        return new ClusterEvidence(confirmedId, Set.copyOf(idsByName.values()).equals(Set.of(ClusterIdentity.UNKNOWN)));
+    }
+
+    private static boolean hasWitnessMajority(WorkerRegistry.Worker worker, Map<String, Long> idsByName) {
+        List<String> names = worker.report().getWitnessNamesList();
+        return names.stream()
+                        .map(idsByName::get)
+                        .filter(id -> id != null
+                                && (id == ClusterIdentity.UNKNOWN
+                                        || id == worker.connection().getPeerClusterId()))
+                        .count()
+                >= WitnessSet.getMajority(names);
+    }
+}
