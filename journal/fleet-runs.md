@@ -21,7 +21,7 @@ scan that it cannot start soon, which needs no broadcast load, and send wide que
 
 **An import right after the start overloads the cluster.** With 64 sessions importing at once, handshakes on the bulk lane timed out
 after 7 s, the catalog changed its leader four times in 10 s, and one table failed five times, the last with 40003. Nothing was lost,
-and it imported in 1.5 s later. Scale 10 was not run.
+and it imported in 1.5 s later. [catalog-overload.md](catalog-overload.md) has the causes. Scale 10 was not run.
 
 # The runs before `dbed90a`
 

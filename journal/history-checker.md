@@ -154,7 +154,8 @@ Two failures were mistakes in the new checker code: it polled a removed worker (
 one worker's fault (8004).
 
 **Two situations within the fault budget need an operator.** Neither loses anything, and the checker now follows the documented
-procedure, only after the faults that can cause them. That change of the test was sent to the lead for review.
+procedure, only after the faults that can cause them. That change of the test was sent to the lead for review. Both situations
+were [later removed](recovery-without-operator.md), and the checker's procedures with them.
 
 | Seed | Situation | Why the cluster cannot decide |
 |---|---|---|
@@ -174,7 +175,7 @@ The figures in `docs/guarantees.md` add up the last run of each seed, on success
 | Removed workers that form a read quorum behind a partition read stale | **Confirmed** on separate machines: version 11,274 instead of 11,328, with a dropped table. They cannot tell this from an outage through which P5 makes them serve. A warning was the first answer; the fix is in [witness-removal.md](witness-removal.md) |
 | A foreign catalog disk without a cluster id blocks the catalog | Not beside two intact replicas, in three kinds of restart. Beside two empty ones it does; reads go on, nothing is lost, and the message blames the workers |
 | `removed_witness_reads_stale.py` exits with 1 | The refusal is right. Two restarted replicas and three silent witnesses are a possible set of holders with only two answers. After `nyala recover --without`, sync writes resume once all three are removed, and the resumed workers answer no read. Removing one of the three cannot be enough |
-| One failover took 6 s | **Explained, not fixed.** A leader that resumes after a freeze sometimes takes no part for 5 s, until Ratis logs "Failed to step down". If its successor fails meanwhile, no majority is left. Of 190 freezes that followed each other at once, 22 took 4.8 to 6.5 s |
+| One failover took 6 s | **Explained,** and later [fixed](catalog-overload.md#a-deadlock-in-the-step-down). A leader that resumes after a freeze sometimes takes no part for 5 s, until Ratis logs "Failed to step down". If its successor fails meanwhile, no majority is left. Of 190 freezes that followed each other at once, 22 took 4.8 to 6.5 s |
 | Large imports on 250 machines ended with 40003 and took effect | Not reproduced. The outcome is within the promise; the cause of the delay is unknown |
 
 XX001 also appears when the intact replicas are merely unreachable and a restoring worker is the only one left, where 57P03 would say more.

@@ -2,16 +2,20 @@ package io.nyala.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.nyala.common.Futures;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.RpcTransport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,6 +52,41 @@ class CommitTest {
             assertThat(TestTables.countFiles(cluster.getWorker(5), tableId)).isEqualTo(20_030);
             TestTables.addPartitions(cluster.getWorker(5), tableId, 50, 1, true);
             assertThat(TestTables.countFiles(cluster.getWorker(0), tableId)).isEqualTo(20_031);
+        }
+    }
+
+    @Test
+    void leaderOutlastsASlowTransferToBothFollowers() throws IOException {
+        int stallMessageType = 69;
+        try (TestCluster cluster = new TestCluster(directory, 3).startAll(1)) {
+            int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            int leaderIndex = cluster.waitForLeader();
+            CompletableFuture<Void> resumed = new CompletableFuture<>();
+            AtomicInteger stalledCount = new AtomicInteger();
+            for (int offset = 1; offset < 3; offset++) {
+                RpcTransport follower = cluster.getCatalogTransport((leaderIndex + offset) % 3);
+                follower.registerHandler(stallMessageType, _ -> {
+                    stalledCount.incrementAndGet();
+                    resumed.join();
+                });
+                cluster.getWorkerTransport(0)
+                        .getConnection(follower.getLocalAddress(), Lane.BULK)
+                        .send(stallMessageType, Unpooled.EMPTY_BUFFER);
+            }
+            TestCluster.waitUntil(() -> stalledCount.get() == 2);
+            CompletableFuture<Void> commit = CompletableFuture.runAsync(
+                    () -> TestTables.addPartitions(cluster.getWorker(0), tableId, 0, 10_000, true),
+                    Thread::startVirtualThread);
+            try {
+                TestCluster.assertNever(
+                        Duration.ofSeconds(3),
+                        () -> commit.isDone()
+                                || !cluster.getCatalog(leaderIndex).isServing());
+            } finally {
+                resumed.complete(null);
+            }
+            commit.join();
+            assertThat(TestTables.countFiles(cluster.getWorker(0), tableId)).isEqualTo(10_000);
         }
     }
 

@@ -101,6 +101,10 @@ final class TestCluster implements AutoCloseable {
         return workers.get(index);
     }
 
+    RpcTransport getCatalogTransport(int index) {
+        return transports.get("catalog-" + index);
+    }
+
     RpcTransport getWorkerTransport(int index) {
         return transports.get("worker-" + index);
     }

@@ -1,5 +1,7 @@
 package io.nyala.catalog.raft;
 
+import java.util.Set;
+import io.nyala.metadata.state.WitnessSet;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.service.ClusterEvidence;
 import io.nyala.rpc.ClusterIdentity;
@@ -36,7 +38,8 @@ public final class PeerFilter {
         List<Long> peerIds =
                 peerStatuses.values().stream().map(ReplicaStatus::getClusterId).toList();
         replicaClusterId = peerStatuses.values().stream()
-                .filter(status -> status.getCaughtUp() || Collections.frequency(peerIds, status.getClusterId()) > 1)
+                .filter(status -> status.getClusterId() != ClusterIdentity.UNKNOWN)
+.filter(status -> status.getCaughtUp() || Collections.frequency(peerIds, status.getClusterId()) > 1 || hasEmptyWitnesses(status))
                 .mapToLong(ReplicaStatus::getClusterId)
                 .findFirst()
                 .orElse(ClusterIdentity.UNKNOWN);
@@ -54,8 +57,15 @@ public final class PeerFilter {
         if (evidence.confirmedId() != ClusterIdentity.UNKNOWN) {
             return peerClusterId == evidence.confirmedId();
         }
-        // Beside empty workers, the peer may have the cluster's last intact disk.
-        return peerClusterId == replicaClusterId || mayPrecedeFirstEpoch || evidence.hasOnlyEmptyWorkers();
+        
+        return peerClusterId == replicaClusterId || mayPrecedeFirstEpoch ;
+    }
+
+    /** Whether the peer may have its cluster's last intact disk. A disk of an earlier release names no witnesses. */
+    private boolean hasEmptyWitnesses(ReplicaStatus status) {
+        Set<String> emptyNames = evidenceSource.get().emptyWorkerNames();
+        List<String> names = status.getWitnessNamesList();
+        return names.isEmpty() ? !emptyNames.isEmpty() : names.stream().filter(emptyNames::contains).count() >= WitnessSet.getMajority(names);
     }
 
     void checkPeer(Connection connection) throws IOException {

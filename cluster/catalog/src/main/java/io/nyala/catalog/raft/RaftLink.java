@@ -6,6 +6,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -36,6 +37,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final long RESPONSIVE_MILLIS = 3000;
     private static final Duration ERROR_BACKOFF = Duration.ofMillis(100);
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
     private final RpcTransport transport;
     private final Map<RaftPeerId, NodeAddress> addresses;
@@ -97,10 +100,18 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                sendRequest(RaftMessages.APPEND_ENTRIES, request.getServerRequest(), request));
         FollowerInfo follower =
                 followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        Registration heartbeatTimer = follower == null || request.getEntriesCount() == 0
+                ? () -> {}
+                : transport
+                        .getControlLoop()
+                        .scheduleRepeating(HEARTBEAT_INTERVAL, () -> sendHeartbeat(request, follower));
+        AppendEntriesReplyProto reply;
+        try (heartbeatTimer) {
+            reply = AppendEntriesReplyProto.parseFrom(
+                    sendRequest(RaftMessages.APPEND_ENTRIES, request.getServerRequest(), request));
+        }
         LeaderState state = leaderState;
         // Ratis's appender would handle this reply under the server's lock. A leader that is already stepping down
         // holds that lock while it waits up to 5 s for its appenders, and cannot vote meanwhile.
@@ -168,6 +179,26 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     @Override
     public void close() {}
+
+    /**
+     * Ratis's appender has one request in flight, so a transfer or an fsync that exceeds the election timeout would end
+     * the leadership. This heartbeat names no entry, and so changes neither the follower's log nor its commit index.
+     */
+    private void sendHeartbeat(AppendEntriesRequestProto pendingRequest, FollowerInfo follower) {
+        AppendEntriesRequestProto heartbeat = pendingRequest.toBuilder()
+                .clearEntries()
+                .clearPreviousLog()
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build();
+        transport
+                .getConnection(Objects.requireNonNull(addresses.get(follower.getId())), Lane.CONTROL)
+                .request(
+                        RaftMessages.APPEND_ENTRIES,
+                        Unpooled.wrappedBuffer(heartbeat.toByteArray()),
+                        ByteBufUtil::getBytes,
+                        REQUEST_TIMEOUT)
+                .thenRun(follower::updateLastRpcResponseTime);
+    }
 
     private byte[] sendRequest(int messageType, RaftRpcRequestProto header, MessageLite request) throws IOException {
         NodeAddress address = Objects.requireNonNull(addresses.get(RaftPeerId.valueOf(header.getReplyId())));

@@ -69,6 +69,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final CatalogStore store;
     private final ExecutorService executor;
     private final Path directory;
+private final WitnessFile witnessFile;
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile @Nullable RaftReplica replica;
     private volatile boolean diverged;
@@ -76,12 +77,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final Map<NodeAddress, String> clusterMismatches = new ConcurrentHashMap<>();
     private @Nullable Future<?> supervisor;
 
-    public RatisLog(CatalogConfig config, RpcTransport transport, CatalogStore store, ExecutorService executor) {
+    public RatisLog(CatalogConfig config, RpcTransport transport, CatalogStore store, ExecutorService executor) throws IOException {
         this.config = config;
         this.transport = transport;
         this.store = store;
         this.executor = executor;
         this.directory = config.dataDirectory().resolve("raft");
+this.witnessFile = new WitnessFile(config.dataDirectory());
     }
 
     public void start(CatalogService service, PeerFilter peerFilter) throws IOException {
@@ -89,7 +91,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         transport.registerHandler(
                 RaftMessages.READ_STATUS,
                 message -> message.respondWhenComplete(
-                        CompletableFuture.supplyAsync(() -> getReplica().getStatus(service.isServing()), executor)));
+                        CompletableFuture.supplyAsync(() -> getReplica().getStatus(service.isServing()).toBuilder().addAllWitnessNames(witnessFile.getNames()).build(), executor)));
         for (int messageType :
                 List.of(RaftMessages.REQUEST_VOTE, RaftMessages.APPEND_ENTRIES, RaftMessages.INSTALL_SNAPSHOT)) {
             transport.registerHandler(messageType, message -> {
@@ -277,7 +279,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 if (current.getBarrier().isCaughtUp()) {
                     Files.deleteIfExists(config.dataDirectory().resolve(INCOMPLETE_FILE_NAME));
                 }
-                delay = current.getBarrier().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
+                witnessFile.saveNames(store.getState().getWitnessNames());
+delay = current.getBarrier().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
             } catch (IOException | RuntimeException e) {
                 LOG.error("The catalog log in {} has failed: {}", directory, e.toString());
                 delay = RESTART_DELAY;

@@ -4,6 +4,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.proto.AdmissionRequest;
+import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.RecoveryRequest;
 import io.nyala.metadata.proto.RecoveryResponse;
@@ -71,6 +73,7 @@ public final class CatalogService implements AutoCloseable {
             CommitRequest request = message.parsePayload(CommitRequest.parser());
             controlLoop.execute(() -> handleCommit(message, request));
         });
+        transport.registerHandler(MetadataMessages.ADMIT_COMMIT, this::handleAdmissionRequest);
         transport.registerHandler(MetadataMessages.RECOVER, this::handleRecoveryRequest);
         tickTimer = controlLoop.scheduleRepeating(WorkerRegistry.TICK_INTERVAL, this::handleTick);
     }
@@ -249,6 +252,14 @@ public final class CatalogService implements AutoCloseable {
                         .mapToLong(worker -> worker.report().getApplied().getVersion())
                         .reduce(runtime.store().getState().getVersion(), Math::max))
                 .build());
+    }
+
+    private void handleAdmissionRequest(InboundMessage message) {
+        if (leader == null) {
+            message.respond(AdmissionResponse.getDefaultInstance());
+        } else {
+            message.respondWhenComplete(leader.admitCommit(message.parsePayload(AdmissionRequest.parser())));
+        }
     }
 
     private void handleCommit(InboundMessage message, CommitRequest request) {

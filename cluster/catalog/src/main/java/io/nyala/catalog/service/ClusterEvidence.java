@@ -14,10 +14,10 @@ import java.util.Set;
  *
  * @param confirmedId the id of a worker that has caught up, or that a majority of its witnesses does not contradict, or
  *     else UNKNOWN. Of several such ids it is the one of the most workers.
- * @param hasOnlyEmptyWorkers whether there are workers, and none of them has an id
+ * @param emptyWorkerNames the workers without an id, and the abandoned ones
  */
-public record ClusterEvidence(long confirmedId, boolean hasOnlyEmptyWorkers) {
-    static final ClusterEvidence NONE = new ClusterEvidence(ClusterIdentity.UNKNOWN, false);
+public record ClusterEvidence(long confirmedId, Set<String> emptyWorkerNames) {
+    static final ClusterEvidence NONE = new ClusterEvidence(ClusterIdentity.UNKNOWN, Set.of());
 
     static ClusterEvidence collect(WorkerRegistry workers) {
         Map<String, Long> idsByName = new HashMap<>();
@@ -32,7 +32,8 @@ public record ClusterEvidence(long confirmedId, boolean hasOnlyEmptyWorkers) {
                 .distinct()
                 .max(Comparator.comparingInt(id -> Collections.frequency(idsByName.values(), id)))
                 .orElse(ClusterIdentity.UNKNOWN);
-        return new ClusterEvidence(confirmedId, Set.copyOf(idsByName.values()).equals(Set.of(ClusterIdentity.UNKNOWN)));
+        idsByName.values().removeIf(id -> id != ClusterIdentity.UNKNOWN);
+return new ClusterEvidence(confirmedId, idsByName.keySet());
     }
 
     private static boolean hasWitnessMajority(WorkerRegistry.Worker worker, Map<String, Long> idsByName) {

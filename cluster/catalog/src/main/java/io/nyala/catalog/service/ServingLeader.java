@@ -5,6 +5,8 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.proto.AdmissionRequest;
+import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.proto.LogPosition;
@@ -42,6 +44,7 @@ final class ServingLeader {
     private final SyncTracker syncTracker;
     private final ExpiryTracker expiryTracker;
     private final BulkStager stager;
+    private final BulkCommitQueue bulkQueue = new BulkCommitQueue(MAX_PENDING_COMMIT_BYTES);
     private final DurablePrefix syncPrefix;
     private final DurablePrefix unsynchronizedPrefix;
     private CompletableFuture<?> runningWitnessChange = CompletableFuture.completedFuture(null);
@@ -79,7 +82,18 @@ final class ServingLeader {
         } else if (beginsWrite(request) && runtime.rules().contains(FenceRule.WRITE_ID_WAITS_FOR_DURABLE_EPOCH)) {
             return beginWrite(request);
         }
-        return appendCommit(request);
+        CompletableFuture<CommitResponse> response = appendCommit(request);
+        if (response.isDone()) {
+            bulkQueue.finishCommit(request.getCommitId());
+        }
+        return response;
+    }
+
+    CompletableFuture<AdmissionResponse> admitCommit(AdmissionRequest request) {
+        return bulkQueue
+                .requestAdmission(request.getCommitId(), request.getSizeBytes())
+                .thenApply(admitted ->
+                        AdmissionResponse.newBuilder().setQueued(!admitted).build());
     }
 
     private CompletableFuture<CommitResponse> makeDurable(LogPosition position) {
@@ -128,10 +142,16 @@ final class ServingLeader {
             return CompletableFuture.completedFuture(createSizeRefusal(request));
         }
         pendingCommitBytes += sizeBytes;
+        bulkQueue.startCommit(request.getCommitId());
         MetadataState base = runtime.store().getState();
         return stager.stageRequest(request)
                 .thenCompose(_ -> runtime.log().appendCommit(request))
-                .whenCompleteAsync((_, _) -> pendingCommitBytes -= sizeBytes, controlLoop)
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            pendingCommitBytes -= sizeBytes;
+                            bulkQueue.finishCommit(request.getCommitId());
+                        },
+                        controlLoop)
                 .thenComposeAsync(
                         response -> response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED
                                 ? CompletableFuture.completedFuture(response)
@@ -156,6 +176,7 @@ final class ServingLeader {
     }
 
     void handleTick() {
+        bulkQueue.handleTick();
         validator.confirmLeadership();
         syncTracker.releaseWaiters();
         updateWitnesses();

@@ -29,6 +29,9 @@ public final class MetadataMessages {
     /** As POLL_WITNESS, from a restarted worker that will count as caught up because of the answers. */
     public static final int POLL_FOR_RECOVERY = 39;
 
+    /** Worker to catalog: an AdmissionRequest, answered by an AdmissionResponse within about a second. */
+    public static final int ADMIT_COMMIT = 40;
+
     private MetadataMessages() {}
 
     /** Returns the bytes of metadata that transport has received by any route, manifests and catch-up included. */

@@ -2,9 +2,12 @@ package io.nyala.metadata.worker;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.proto.AdmissionRequest;
+import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.Delta;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Lane;
@@ -17,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one commit until it has a definite outcome or its deadline has passed. Every copy has the same commit id, so the
- * catalog applies at most one. State is confined to the control loop.
+ * catalog applies at most one. A bulk commit first waits for its admission, which moves the deadline.
+ * State is confined to the control loop.
  */
 final class CommitAttempt {
     /** Large commits get more time, since the catalog first distributes their manifests. */
@@ -39,6 +43,8 @@ final class CommitAttempt {
     private int undecidedCount;
 
     private String lastObstacle;
+    private long deadlineNanos;
+    private volatile Registration deadlineTimer = () -> {};
 
     CommitAttempt(RpcTransport transport, CatalogLink link, CommitRequest request, Duration baseTimeout) {
         this.transport = transport;
@@ -48,13 +54,15 @@ final class CommitAttempt {
         this.request = request;
         this.timeout = baseTimeout.plusSeconds(request.getChanges().size() / BYTES_PER_EXTRA_SECOND);
         this.startNanos = controlLoop.getNanos();
+        this.deadlineNanos = startNanos + timeout.toNanos();
     }
 
     CompletableFuture<CommitResponse> start() {
+        deadlineTimer = controlLoop.schedule(timeout, this::giveUp);
         List<Registration> registrations = List.of(
                 link.addLeaderListener(this::sendRequest),
                 controlLoop.scheduleRepeating(RETRY_DELAY, this::sendRequest),
-                controlLoop.schedule(timeout, this::giveUp));
+                () -> deadlineTimer.close());
         result.whenComplete((_, _) -> registrations.forEach(Registration::close));
         controlLoop.execute(this::sendRequest);
         return result;
@@ -75,6 +83,45 @@ final class CommitAttempt {
             return;
         }
         addressedLeader = leader;
+        if (request.getChanges().size() > Delta.MAX_INLINE_MANIFEST_BYTES) {
+            requestAdmission(leader);
+        } else {
+            sendCommit(leader);
+        }
+    }
+
+    /** The commit is sent after an error too, since a catalog of an earlier release has no queue. */
+    private void requestAdmission(CatalogLink.Leader leader) {
+        long requestNanos = controlLoop.getNanos();
+        AdmissionRequest admission = AdmissionRequest.newBuilder()
+                .setCommitId(request.getCommitId())
+                .setSizeBytes(request.getChanges().size())
+                .build();
+        leader.connection()
+                .request(MetadataMessages.ADMIT_COMMIT, admission, AdmissionResponse.parser(), timeout)
+                .whenCompleteAsync(
+                        (response, error) -> {
+                            if (result.isDone() || addressedLeader != leader) {
+                                return;
+                            } else if (!leader.connection().isOpen()) {
+                                addressedLeader = null;
+                            } else if (error == null && response.getQueued()) {
+                                extendDeadline(controlLoop.getNanos() - requestNanos);
+                                requestAdmission(leader);
+                            } else {
+                                sendCommit(leader);
+                            }
+                        },
+                        controlLoop);
+    }
+
+    private void extendDeadline(long extensionNanos) {
+        deadlineNanos += extensionNanos;
+        deadlineTimer.close();
+        deadlineTimer = controlLoop.schedule(Duration.ofNanos(deadlineNanos - controlLoop.getNanos()), this::giveUp);
+    }
+
+    private void sendCommit(CatalogLink.Leader leader) {
         CommitRequest copy = request.toBuilder().setRetry(undecidedCount > 0).build();
         undecidedCount++;
         Connection connection = Lane.selectBySize(request.getChanges().size()) == Lane.BULK

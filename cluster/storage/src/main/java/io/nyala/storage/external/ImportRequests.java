@@ -5,16 +5,22 @@ import com.google.protobuf.Parser;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.rpc.Connection;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.Registration;
 import io.nyala.storage.transfer.ClusterServices;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Sends one step of an import to its workers. */
 final class ImportRequests {
     /** Reading a large tree takes long. The connection's own watch detects a worker that has stopped. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofDays(2);
+
+    private static final int MAX_HANDSHAKE_COUNT = 5;
 
     private ImportRequests() {}
 
@@ -28,7 +34,11 @@ final class ImportRequests {
         CompletableFuture<?> outcome = new CompletableFuture<>();
         requests.forEach((workerName, request) -> futures.put(
                 workerName,
-                services.sendRequest(workerName, messageType, request, responseParser, REQUEST_TIMEOUT)
+                sendRequest(
+                                services,
+                                workerName,
+                                connection -> connection.request(messageType, request, responseParser, REQUEST_TIMEOUT),
+                                MAX_HANDSHAKE_COUNT)
                         .whenComplete((_, error) -> {
                             if (error != null) {
                                 outcome.completeExceptionally(addWorkerName(workerName, NyalaException.from(error)));
@@ -40,6 +50,40 @@ final class ImportRequests {
         Map<String, T> responses = new LinkedHashMap<>();
         futures.forEach((workerName, future) -> responses.put(workerName, future.resultNow()));
         return responses;
+    }
+
+    /**
+     * A busy worker may be late with the handshake of a new connection. The request has not been sent then, and is
+     * repeated as long as the worker answers on the control lane.
+     */
+    private static <T> CompletableFuture<T> sendRequest(
+            ClusterServices services,
+            String workerName,
+            Function<Connection, CompletableFuture<T>> sender,
+            int remainingCount) {
+        Connection connection;
+        Connection controlConnection;
+        try {
+            connection = services.getConnection(workerName);
+            controlConnection = services.getConnection(workerName, Lane.CONTROL);
+        } catch (NyalaException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        if (connection.getProtocolVersion() != 0 || remainingCount == 1) {
+            return sender.apply(connection);
+        }
+        Registration watch = controlConnection.watch();
+        return sender.apply(connection)
+                .exceptionallyCompose(error -> {
+                    if (connection.getProtocolVersion() != 0 || !controlConnection.isOpen()) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    CompletableFuture<T> retry = sendRequest(services, workerName, sender, remainingCount - 1)
+                            .copy();
+                    Registration closeListener = controlConnection.addCloseListener(retry::completeExceptionally);
+                    return retry.whenComplete((_, _) -> closeListener.close());
+                })
+                .whenComplete((_, _) -> watch.close());
     }
 
     private static NyalaException addWorkerName(String workerName, NyalaException error) {

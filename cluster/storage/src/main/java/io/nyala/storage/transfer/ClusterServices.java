@@ -80,10 +80,14 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
 
     /** Throws CONNECTION_FAILURE if the worker is unknown or dead. */
     public Connection getConnection(String workerName) {
+        return getConnection(workerName, Lane.BULK);
+    }
+
+    public Connection getConnection(String workerName, Lane lane) {
         WorkerInfo worker = membership.getView().findWorker(workerName);
         if (worker == null || worker.state() == WorkerState.DEAD) {
             throw new NyalaException(SqlState.CONNECTION_FAILURE, "worker " + workerName + " is not running");
         }
-        return worker.getConnection(transport, Lane.BULK);
+        return worker.getConnection(transport, lane);
     }
 }

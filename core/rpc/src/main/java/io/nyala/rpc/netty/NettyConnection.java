@@ -56,6 +56,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final CloseListeners closeListeners = new CloseListeners();
     private volatile @Nullable NodeIdentity peer;
     private volatile long peerClusterId;
+    private volatile boolean waitingToConnect;
+    private final CompletableFuture<Void> handshakeEnd = new CompletableFuture<>();
     private volatile int protocolVersion;
     private @Nullable Channel channel;
 
@@ -67,6 +69,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         this.router = router;
         this.peerAddress = peerAddress;
         this.silenceTimer = new SilenceTimer(silenceTimeout);
+    }
+
+    /** Runs connector once limiter allows it. The time until then does not count as silence of the peer. */
+    void connectWhenAllowed(HandshakeLimiter limiter, Runnable connector) {
+        waitingToConnect = true;
+        addCloseListener(_ -> handshakeEnd.complete(null));
+        limiter.submitHandshake(() -> {
+            waitingToConnect = false;
+            connector.run();
+            return handshakeEnd;
+        });
     }
 
     /** Registers with the loop, which bounds the time until establish. */
@@ -102,6 +115,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     /** Ends the handshake: takes over the channel's inbound frames, and writes the queued ones. */
     void establish() {
+        handshakeEnd.complete(null);
         silenceTimer.resetSilence();
         Channel established = Objects.requireNonNull(channel);
         established.pipeline().replace(Handshake.HANDLER_NAME, "connection", this);
@@ -209,7 +223,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             ticking.set(false);
             return watchCount.get() > 0 && !ticking.getAndSet(true);
         }
-        SilenceTimer.Action action = silenceTimer.addSilence(stepNanos);
+        SilenceTimer.Action action = silenceTimer.addSilence(waitingToConnect ? 0 : stepNanos);
         if (action == SilenceTimer.Action.CLOSE) {
             close(Reason.SILENCE, silenceTimer.describeTimeout() + (peer == null ? HANDSHAKE_ADVICE : ""));
         } else if (action == SilenceTimer.Action.PING && peer != null) {

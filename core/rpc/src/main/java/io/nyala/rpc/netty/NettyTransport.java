@@ -54,6 +54,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup dataGroup;
     private final ConnectionLoop controlLoop;
+    private final HandshakeLimiter bulkHandshakeLimiter;
     private final List<ConnectionLoop> dataLoops = new ArrayList<>();
     private final AtomicInteger dataConnectionCount = new AtomicInteger();
     private final MessageRouter router = new MessageRouter();
@@ -84,6 +85,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
         controlGroup = EventLoops.createGroup("control-loop", 1);
         dataGroup = EventLoops.createGroup("data-loop", config.dataThreadCount());
         controlLoop = new ConnectionLoop(controlGroup.next(), config.silenceTimeout());
+        bulkHandshakeLimiter = new HandshakeLimiter(controlLoop.executor);
         dataGroup.forEach(loop -> dataLoops.add(new ConnectionLoop((EventLoop) loop, config.silenceTimeout())));
     }
 
@@ -240,6 +242,16 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     private Connection openConnection(ConnectionPool.Target target) {
         ConnectionLoop loop = selectLoop(target.lane());
         NettyConnection connection = createConnection(loop, target.address().toString());
+        // Workers open their other lanes at start, at a limited rate, and queries must not wait for a frozen peer.
+        if (target.lane() == Lane.BULK) {
+            connection.connectWhenAllowed(bulkHandshakeLimiter, () -> resolveAndConnect(loop, connection, target));
+        } else {
+            resolveAndConnect(loop, connection, target);
+        }
+        return connection;
+    }
+
+    private void resolveAndConnect(ConnectionLoop loop, NettyConnection connection, ConnectionPool.Target target) {
         String host = target.address().host();
         Runnable resolveAndConnect = () -> {
             InetSocketAddress address =
@@ -252,7 +264,6 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
             // A name lookup blocks in native code, which would hold an event loop or a virtual thread's carrier.
             Thread.ofPlatform().daemon().name("resolve-" + host).start(resolveAndConnect);
         }
-        return connection;
     }
 
     private void connectChannel(

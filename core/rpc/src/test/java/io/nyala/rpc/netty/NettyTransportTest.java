@@ -256,6 +256,20 @@ class NettyTransportTest {
     }
 
     @Test
+    void bulkHandshakeBehindSilentPeersDoesNotTimeOutInTheQueue() throws IOException {
+        NettyTransport initiator =
+                startTransport(TransportConfig.forLoopback("initiator").withSilenceTimeout(SHORT_SILENCE));
+        try (ServerSocket listener = new ServerSocket(0, 64, InetAddress.getLoopbackAddress())) {
+            NodeAddress silentAddress = new NodeAddress("127.0.0.1", listener.getLocalPort());
+            for (int incarnation = 1; incarnation <= 48; incarnation++) {
+                initiator.getConnection(silentAddress, incarnation, Lane.BULK);
+            }
+            assertThat(requestEcho(initiator.getConnection(server.getLocalAddress(), Lane.BULK), new byte[1]))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void closesWatchedConnectionToStalledLaneWhileControlKeepsWorking() {
         NettyTransport watcher =
                 startTransport(TransportConfig.forLoopback("watcher").withSilenceTimeout(SHORT_SILENCE));

@@ -17,6 +17,7 @@ final class CatalogDisk {
     long term;
     String votedFor = "";
     long clusterId;
+List<String> witnessNames = List.of();
     boolean incomplete = true;
 
     @Nullable
@@ -28,6 +29,7 @@ final class CatalogDisk {
         copy.term = term;
         copy.votedFor = votedFor;
         copy.clusterId = clusterId;
+copy.witnessNames = witnessNames;
         copy.incomplete = incomplete;
         copy.seed = seed;
         return copy;

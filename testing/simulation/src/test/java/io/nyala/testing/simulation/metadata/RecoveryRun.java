@@ -327,8 +327,7 @@ final class RecoveryRun implements AutoCloseable {
                         .service
                         .getRecoveryStatus()
                         .getCatalogForked())) {
-            System.out.println("OPX catalogfork "
-                    + nodeNames.stream().map(this::describeNode).toList());
+
             cluster.catalog.names.forEach(this::restartWithEmptyDisk);
             simulator.runFor(OPERATOR_DELAY);
         }
@@ -336,7 +335,7 @@ final class RecoveryRun implements AutoCloseable {
             WorkerMetadataService service = cluster.getService(name);
             if (cluster.getDisk(name).readMarker(Marker.FORKED).isPresent()
                     || service.getRecoveryStatus().getForkedNamesList().contains(name)) {
-                System.out.println("OPX worker " + service.getHaltReason().isDone());
+
                 restartWithEmptyDisk(name);
             } else if (service.getHaltReason().isDone()) {
                 // It has halted because most catalog replicas were foreign.

@@ -1,0 +1,34 @@
+package io.nyala.catalog.raft;
+
+import java.util.List;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.nyala.common.DurableFiles;
+/** The witnesses that a replica has last applied. After a restart its log shows them only once a leader is elected. */
+final class WitnessFile {
+    private static final String HEADER = "format-version 1\n";
+
+    private final Path file;
+    private volatile List<String> names;
+
+    /** Ignores a file of another version. */
+    WitnessFile(Path dataDirectory) throws IOException {
+        file = dataDirectory.resolve("witnesses");
+        String content = Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : "";
+        names = content.startsWith(HEADER) ? content.lines().skip(1).toList() : List.of();
+    }
+
+    /** Thread-safe. */
+    List<String> getNames() {
+        return names;
+    }
+
+    void saveNames(List<String> newNames) throws IOException {
+        if (!newNames.isEmpty() && !newNames.equals(names)) {
+            names = newNames;
+            DurableFiles.replaceFile(file, (HEADER + String.join("\n", newNames) + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+    }
+}
