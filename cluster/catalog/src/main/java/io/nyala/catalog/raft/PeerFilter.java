@@ -1,9 +1,8 @@
 package io.nyala.catalog.raft;
 
-import java.util.Set;
-import io.nyala.metadata.state.WitnessSet;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.service.ClusterEvidence;
+import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.Connection;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -39,7 +39,9 @@ public final class PeerFilter {
                 peerStatuses.values().stream().map(ReplicaStatus::getClusterId).toList();
         replicaClusterId = peerStatuses.values().stream()
                 .filter(status -> status.getClusterId() != ClusterIdentity.UNKNOWN)
-.filter(status -> status.getCaughtUp() || Collections.frequency(peerIds, status.getClusterId()) > 1 || hasEmptyWitnesses(status))
+                .filter(status -> status.getCaughtUp()
+                        || Collections.frequency(peerIds, status.getClusterId()) > 1
+                        || hasEmptyWitnesses(status))
                 .mapToLong(ReplicaStatus::getClusterId)
                 .findFirst()
                 .orElse(ClusterIdentity.UNKNOWN);
@@ -57,15 +59,17 @@ public final class PeerFilter {
         if (evidence.confirmedId() != ClusterIdentity.UNKNOWN) {
             return peerClusterId == evidence.confirmedId();
         }
-        
-        return peerClusterId == replicaClusterId || mayPrecedeFirstEpoch ;
+
+        return peerClusterId == replicaClusterId || mayPrecedeFirstEpoch;
     }
 
     /** Whether the peer may have its cluster's last intact disk. A disk of an earlier release names no witnesses. */
     private boolean hasEmptyWitnesses(ReplicaStatus status) {
         Set<String> emptyNames = evidenceSource.get().emptyWorkerNames();
         List<String> names = status.getWitnessNamesList();
-        return names.isEmpty() ? !emptyNames.isEmpty() : names.stream().filter(emptyNames::contains).count() >= WitnessSet.getMajority(names);
+        return names.isEmpty()
+                ? !emptyNames.isEmpty()
+                : names.stream().filter(emptyNames::contains).count() >= WitnessSet.getMajority(names);
     }
 
     void checkPeer(Connection connection) throws IOException {

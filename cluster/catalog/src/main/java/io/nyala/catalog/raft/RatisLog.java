@@ -69,7 +69,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final CatalogStore store;
     private final ExecutorService executor;
     private final Path directory;
-private final WitnessFile witnessFile;
+    private final WitnessFile witnessFile;
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile @Nullable RaftReplica replica;
     private volatile boolean diverged;
@@ -77,21 +77,25 @@ private final WitnessFile witnessFile;
     private final Map<NodeAddress, String> clusterMismatches = new ConcurrentHashMap<>();
     private @Nullable Future<?> supervisor;
 
-    public RatisLog(CatalogConfig config, RpcTransport transport, CatalogStore store, ExecutorService executor) throws IOException {
+    public RatisLog(CatalogConfig config, RpcTransport transport, CatalogStore store, ExecutorService executor)
+            throws IOException {
         this.config = config;
         this.transport = transport;
         this.store = store;
         this.executor = executor;
         this.directory = config.dataDirectory().resolve("raft");
-this.witnessFile = new WitnessFile(config.dataDirectory());
+        this.witnessFile = new WitnessFile(config.dataDirectory());
     }
 
     public void start(CatalogService service, PeerFilter peerFilter) throws IOException {
         startReplica(service, peerFilter);
         transport.registerHandler(
                 RaftMessages.READ_STATUS,
-                message -> message.respondWhenComplete(
-                        CompletableFuture.supplyAsync(() -> getReplica().getStatus(service.isServing()).toBuilder().addAllWitnessNames(witnessFile.getNames()).build(), executor)));
+                message -> message.respondWhenComplete(CompletableFuture.supplyAsync(
+                        () -> getReplica().getStatus(service.isServing()).toBuilder()
+                                .addAllWitnessNames(witnessFile.getNames())
+                                .build(),
+                        executor)));
         for (int messageType :
                 List.of(RaftMessages.REQUEST_VOTE, RaftMessages.APPEND_ENTRIES, RaftMessages.INSTALL_SNAPSHOT)) {
             transport.registerHandler(messageType, message -> {
@@ -280,7 +284,7 @@ this.witnessFile = new WitnessFile(config.dataDirectory());
                     Files.deleteIfExists(config.dataDirectory().resolve(INCOMPLETE_FILE_NAME));
                 }
                 witnessFile.saveNames(store.getState().getWitnessNames());
-delay = current.getBarrier().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
+                delay = current.getBarrier().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
             } catch (IOException | RuntimeException e) {
                 LOG.error("The catalog log in {} has failed: {}", directory, e.toString());
                 delay = RESTART_DELAY;

@@ -1,11 +1,12 @@
 package io.nyala.catalog.raft;
 
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.nyala.common.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
 /** The witnesses that a replica has last applied. After a restart its log shows them only once a leader is elected. */
 final class WitnessFile {
     private static final String HEADER = "format-version 1\n";
@@ -28,7 +29,8 @@ final class WitnessFile {
     void saveNames(List<String> newNames) throws IOException {
         if (!newNames.isEmpty() && !newNames.equals(names)) {
             names = newNames;
-            DurableFiles.replaceFile(file, (HEADER + String.join("\n", newNames) + "\n").getBytes(StandardCharsets.UTF_8));
+            DurableFiles.replaceFile(
+                    file, (HEADER + String.join("\n", newNames) + "\n").getBytes(StandardCharsets.UTF_8));
         }
     }
 }

@@ -150,7 +150,8 @@ public final class CatalogService implements AutoCloseable {
     /** Does not report the short wait of an ordinary election or cluster start. */
     private void publishRecoveryStatus(RecoveryStatus status) {
         waitTickCount = status.getReason().isEmpty() ? 0 : waitTickCount + 1;
-        if (waitTickCount % WARNING_TICK_COUNT == FIRST_WARNING_TICK_COUNT) {
+        if (waitTickCount % WARNING_TICK_COUNT == FIRST_WARNING_TICK_COUNT
+                || (waitTickCount > FIRST_WARNING_TICK_COUNT && !status.equals(getRecoveryStatus()))) {
             LOG.warn(
                     "The catalog {}: {}",
                     leader == null ? "does not serve" : "refuses sync commits",

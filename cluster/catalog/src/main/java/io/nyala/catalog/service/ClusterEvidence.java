@@ -33,7 +33,7 @@ public record ClusterEvidence(long confirmedId, Set<String> emptyWorkerNames) {
                 .max(Comparator.comparingInt(id -> Collections.frequency(idsByName.values(), id)))
                 .orElse(ClusterIdentity.UNKNOWN);
         idsByName.values().removeIf(id -> id != ClusterIdentity.UNKNOWN);
-return new ClusterEvidence(confirmedId, idsByName.keySet());
+        return new ClusterEvidence(confirmedId, idsByName.keySet());
     }
 
     private static boolean hasWitnessMajority(WorkerRegistry.Worker worker, Map<String, Long> idsByName) {

@@ -1,17 +1,19 @@
 package io.nyala.storage.external;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.nio.file.Path;
-import io.nyala.storage.proto.ListImportResponse;
-import io.nyala.storage.proto.ListImportRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.Unpooled;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.TestWorkers;
-import org.junit.jupiter.api.io.TempDir;
+import io.nyala.storage.proto.ListImportRequest;
+import io.nyala.storage.proto.ListImportResponse;
+import io.nyala.storage.transfer.ClusterServices;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 class ImportRequestsTest {
     @Test
     void requestIsRepeatedIfTheHandshakeWithARunningWorkerFails(@TempDir Path directory) {
@@ -19,14 +21,27 @@ class ImportRequestsTest {
             RpcTransport receiver = workers.getWorker("b").transport();
             CompletableFuture<Void> stalled = new CompletableFuture<>();
             CompletableFuture<Void> resumed = new CompletableFuture<>();
-            receiver.registerHandler(ClusterServices.LINK_IMPORT_MESSAGE, _ -> { stalled.complete(null); resumed.join(); });
-            receiver.registerHandler(ClusterServices.LIST_IMPORT_MESSAGE, message -> message.respond(ListImportResponse.getDefaultInstance()));
-            workers.getWorker("c").services().getConnection("b").send(ClusterServices.LINK_IMPORT_MESSAGE, Unpooled.EMPTY_BUFFER);
+            receiver.registerHandler(ClusterServices.LINK_IMPORT_MESSAGE, _ -> {
+                stalled.complete(null);
+                resumed.join();
+            });
+            receiver.registerHandler(
+                    ClusterServices.LIST_IMPORT_MESSAGE,
+                    message -> message.respond(ListImportResponse.getDefaultInstance()));
+            workers.getWorker("c")
+                    .services()
+                    .getConnection("b")
+                    .send(ClusterServices.LINK_IMPORT_MESSAGE, Unpooled.EMPTY_BUFFER);
             stalled.join();
             ClusterServices services = workers.getWorker("a").services();
             services.getConnection("b").addCloseListener(_ -> resumed.complete(null));
 
-            assertThat(ImportRequests.sendRequests(services, ClusterServices.LIST_IMPORT_MESSAGE, Map.of("b", ListImportRequest.getDefaultInstance()), ListImportResponse.parser())).containsOnlyKeys("b");
+            assertThat(ImportRequests.sendRequests(
+                            services,
+                            ClusterServices.LIST_IMPORT_MESSAGE,
+                            Map.of("b", ListImportRequest.getDefaultInstance()),
+                            ListImportResponse.parser()))
+                    .containsOnlyKeys("b");
             assertThat(resumed).isCompleted();
         }
     }

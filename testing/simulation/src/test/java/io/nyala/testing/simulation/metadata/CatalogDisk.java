@@ -17,7 +17,7 @@ final class CatalogDisk {
     long term;
     String votedFor = "";
     long clusterId;
-List<String> witnessNames = List.of();
+    List<String> witnessNames = List.of();
     boolean incomplete = true;
 
     @Nullable
@@ -29,7 +29,7 @@ List<String> witnessNames = List.of();
         copy.term = term;
         copy.votedFor = votedFor;
         copy.clusterId = clusterId;
-copy.witnessNames = witnessNames;
+        copy.witnessNames = witnessNames;
         copy.incomplete = incomplete;
         copy.seed = seed;
         return copy;

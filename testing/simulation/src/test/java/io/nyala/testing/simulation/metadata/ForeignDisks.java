@@ -41,7 +41,7 @@ final class ForeignDisks {
                         .build()));
         disk.term = TERM;
         disk.incomplete = false;
-disk.witnessNames = IDENTIFIED_STATE.getWitnessNames();
+        disk.witnessNames = IDENTIFIED_STATE.getWitnessNames();
         disk.clusterId = IDENTIFIED_STATE.getLineage().getClusterId();
         return disk;
     }

@@ -41,7 +41,8 @@ enum RecoveryScenario {
     LOST_COMMIT_RETURNS_AFTER_ITS_ABORT(1, 5, RecoveryScenario::recoverAbortedCommit),
     EPOCH_WITH_AN_OPEN_WRITE_IS_LOST(3, 5, RecoveryScenario::loseEpoch),
     EMPTY_REPLICAS_BESIDE_A_FOREIGN_MACHINE(3, 3, run -> startEmptyReplicasBesideForeignOne(run, Disk.FOREIGN)),
-    EMPTY_REPLICAS_AND_WORKER_BESIDE_A_FOREIGN_REPLICA(3, 3, run -> startEmptyReplicasBesideForeignOne(run, Disk.EMPTY)),
+    EMPTY_REPLICAS_AND_WORKER_BESIDE_A_FOREIGN_REPLICA(
+            3, 3, run -> startEmptyReplicasBesideForeignOne(run, Disk.EMPTY)),
     EMPTY_WORKERS_BESIDE_A_FOREIGN_WORKER(3, 3, RecoveryScenario::startEmptyWorkersBesideForeignWorker),
     OLD_CATALOG_DISK_HAS_A_SUPERSEDED_COMMIT(1, 3, RecoveryScenario::restoreSupersededCommit),
     OPERATOR_ABANDONS_INTACT_MACHINE(3, 3, RecoveryScenario::abandonIntactMachine);
@@ -278,7 +279,8 @@ enum RecoveryScenario {
     private static void startEmptyReplicasBesideForeignOne(RecoveryRun run, Disk workerDisk) {
         run.isolateNodes(List.of("worker-1", "worker-2"));
         run.killNodes(List.of("catalog-0", "catalog-1", "catalog-2", "worker-0"));
-        run.replaceDisk("catalog-0", Disk.FOREIGN); run.replaceDisk("worker-0", workerDisk);
+        run.replaceDisk("catalog-0", Disk.FOREIGN);
+        run.replaceDisk("worker-0", workerDisk);
         Stream.of("catalog-1", "catalog-2").forEach(name -> run.replaceDisk(name, Disk.EMPTY));
         run.startNodes(run.nodeNames);
         run.runClients(RECOVERY_TIME);

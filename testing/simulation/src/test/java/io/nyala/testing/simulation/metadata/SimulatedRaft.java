@@ -214,7 +214,9 @@ final class SimulatedRaft implements ReplicatedLog {
                 FIRST_WALL_CLOCK_MILLIS + simulator.getNanos() / 1_000_000);
         observeTerm(barrier.getTerm());
         disk.incomplete &= !barrier.isCaughtUp();
-if (!store.getState().getWitnessNames().isEmpty()) { disk.witnessNames = store.getState().getWitnessNames(); }
+        if (!store.getState().getWitnessNames().isEmpty()) {
+            disk.witnessNames = store.getState().getWitnessNames();
+        }
         statusTick = tick + (barrier.isCaughtUp() ? STATUS_TICK_COUNT : 1);
         Map<String, ReplicaStatus> statuses = new TreeMap<>();
         peerStatuses = statuses;
@@ -229,7 +231,8 @@ if (!store.getState().getWitnessNames().isEmpty()) { disk.witnessNames = store.g
 
     private ReplicaStatus getStatus() {
         return barrier.createStatus(disk.term, disk.getLastEntry(), service.isServing() && leading)
-                .setClusterId(process.getClusterIdentity().getId()).addAllWitnessNames(disk.witnessNames)
+                .setClusterId(process.getClusterIdentity().getId())
+                .addAllWitnessNames(disk.witnessNames)
                 .build();
     }
 
