@@ -37,7 +37,7 @@ public final class ExecutionEngine implements AutoCloseable {
     public QueryHandle startQuery(
             List<FragmentAssignment> assignments, EvaluationContext evaluationContext, QueryShare share) {
         QueryExecution query = new QueryExecution(
-                scheduler.createQueue(share.roleId(), share.isBackground()),
+                scheduler.createQueue(share.roleId(), share.isBackground(), share.delayNanos()),
                 memoryPool,
                 Math.min(config.queryMemoryLimitBytes(), share.memoryLimitBytes()),
                 spillManager,

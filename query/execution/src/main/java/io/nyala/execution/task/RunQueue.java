@@ -9,15 +9,24 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which runnable queries get time slices. Queries that have used little processor time are in the short
- * lane, which goes first. The long lane gets one slice in LONG_LANE_PERIOD at least, and divides its time equally among
- * roles. Within the short lane and within a role, a query waits in proportion to the time that it has used. Not thread-safe.
+ * The order in which runnable queries get time slices. Small queries are in the short lane, which goes first. This worker's
+ * shares of large queries follow in the batch lane, one after another, since each delays a query on many workers. Once a
+ * query has used SHORT_LANE_CPU_NANOS it is in the long lane, which divides its time equally among roles. A later lane gets
+ * at least one slice in its period. Within the short lane and within a role, a query waits in proportion to the time that it
+ * has used. Not thread-safe.
  */
 final class RunQueue<T> {
     static final long SHORT_LANE_CPU_NANOS = 100_000_000;
     static final int LONG_LANE_PERIOD = 16;
+    static final int BATCH_LANE_PERIOD = 8;
     private static final long DELAY_PER_CPU_NANO = 4;
     private static final long MAX_DELAY_NANOS = 400_000_000;
+
+    /** Without it, a query of many short tasks would wait behind all newer queries before each of them. */
+    private static final long MAX_AGE_CREDIT_NANOS = 30_000_000;
+
+    /** The first three components are those of QueryShare. */
+    record Priority(int roleId, boolean isBackground, long delayNanos, long startNanos) {}
 
     private record Entry<T>(T query, long dueNanos) implements Comparable<Entry<T>> {
         @Override
@@ -33,20 +42,29 @@ final class RunQueue<T> {
     }
 
     private final Queue<Entry<T>> shortLane = new PriorityQueue<>();
+    private final Queue<Entry<T>> batchLane = new PriorityQueue<>();
     private final Map<Integer, RoleShare<T>> sharesByRoleId = new HashMap<>();
     /** The usedNanos of the role that was chosen last. */
     private long laneNanos;
 
     private int longQueryCount;
     private int overtakingCount;
+    private int batchOvertakingCount;
 
-    /** @param isBackground whether query is in the long lane from its start */
-    void addQuery(T query, int roleId, boolean isBackground, long cpuNanos, long nowNanos) {
-        Entry<T> entry = new Entry<>(query, nowNanos + Math.min(cpuNanos * DELAY_PER_CPU_NANO, MAX_DELAY_NANOS));
-        if (!isBackground && cpuNanos < SHORT_LANE_CPU_NANOS) {
-            shortLane.add(entry);
-            return;
+    void addQuery(T query, Priority priority, long cpuNanos, long nowNanos) {
+        long dueNanos = nowNanos
+                - Math.min(nowNanos - priority.startNanos(), MAX_AGE_CREDIT_NANOS)
+                + Math.min(cpuNanos * DELAY_PER_CPU_NANO, MAX_DELAY_NANOS);
+        if (priority.isBackground() || cpuNanos >= SHORT_LANE_CPU_NANOS) {
+            addLongQuery(new Entry<>(query, dueNanos), priority.roleId());
+        } else if (priority.delayNanos() > 0) {
+            batchLane.add(new Entry<>(query, priority.startNanos() + priority.delayNanos()));
+        } else {
+            shortLane.add(new Entry<>(query, dueNanos));
         }
+    }
+
+    private void addLongQuery(Entry<T> entry, int roleId) {
         RoleShare<T> share = sharesByRoleId.computeIfAbsent(roleId, _ -> new RoleShare<>());
         share.usedNanos = Math.max(share.usedNanos, laneNanos);
         share.entries.add(entry);
@@ -56,7 +74,10 @@ final class RunQueue<T> {
     @Nullable
     T pollQuery() {
         if (longQueryCount == 0 || (!shortLane.isEmpty() && ++overtakingCount < LONG_LANE_PERIOD)) {
-            Entry<T> entry = shortLane.poll();
+            boolean isBatchTurn =
+                    !batchLane.isEmpty() && (shortLane.isEmpty() || ++batchOvertakingCount >= BATCH_LANE_PERIOD);
+            batchOvertakingCount = isBatchTurn ? 0 : batchOvertakingCount;
+            Entry<T> entry = (isBatchTurn ? batchLane : shortLane).poll();
             return entry == null ? null : entry.query();
         }
         RoleShare<T> next = null;

@@ -42,8 +42,7 @@ public final class TaskScheduler implements AutoCloseable {
     public final class QueryQueue {
         private final Deque<Task> tasks = new ArrayDeque<>();
 
-        private final int roleId;
-        private final boolean isBackground;
+        private final RunQueue.Priority priority;
         private long enqueueNanos;
         private int runningTaskCount;
         private final AtomicLong cpuNanos = new AtomicLong();
@@ -55,9 +54,8 @@ public final class TaskScheduler implements AutoCloseable {
         /** The elapsed time of the running slices up to accountedNanos, less the processor time of the ended ones. */
         private long deficitNanos;
 
-        private QueryQueue(int roleId, boolean isBackground) {
-            this.roleId = roleId;
-            this.isBackground = isBackground;
+        private QueryQueue(RunQueue.Priority priority) {
+            this.priority = priority;
         }
 
         public long getCpuNanos() {
@@ -130,9 +128,9 @@ public final class TaskScheduler implements AutoCloseable {
         this.threadCount = threadCount;
     }
 
-    /** @param isBackground whether the query yields to short ones from its start */
-    public QueryQueue createQueue(int roleId, boolean isBackground) {
-        return new QueryQueue(roleId, isBackground);
+    /** The parameters are those of QueryShare. */
+    public QueryQueue createQueue(int roleId, boolean isBackground, long delayNanos) {
+        return new QueryQueue(new RunQueue.Priority(roleId, isBackground, delayNanos, System.nanoTime()));
     }
 
     /** Returns the number of tasks that wait for a thread. */
@@ -198,7 +196,7 @@ public final class TaskScheduler implements AutoCloseable {
         try {
             if (previousTask != null) {
                 QueryQueue previousQueue = previousTask.getQueue();
-                runnableQueries.recordSlice(previousQueue.roleId, thread.lastSliceNanos);
+                runnableQueries.recordSlice(previousQueue.priority.roleId(), thread.lastSliceNanos);
                 previousQueue.recordSliceEnd(thread.lastSliceNanos, System.nanoTime());
                 if (isRunnable) {
                     addTask(previousQueue, previousTask);
@@ -249,7 +247,7 @@ public final class TaskScheduler implements AutoCloseable {
     @GuardedBy("lock")
     private void enqueueQuery(QueryQueue queue, long nowNanos) {
         queue.enqueueNanos = nowNanos;
-        runnableQueries.addQuery(queue, queue.roleId, queue.isBackground, queue.getCpuNanos(), nowNanos);
+        runnableQueries.addQuery(queue, queue.priority, queue.getCpuNanos(), nowNanos);
     }
 
     /** Returns an idle thread for the caller to unpark. Threads are started on first need. */

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RunQueueTest {
     private static final long SLICE_NANOS = 2_000_000;
 
-    private record Query(int roleId, boolean isBackground, long cpuNanos) {}
+    private record Query(RunQueue.Priority priority, long cpuNanos) {
+        Query(int roleId, boolean isBackground, long cpuNanos) {
+            this(new RunQueue.Priority(roleId, isBackground, 0, 0), cpuNanos);
+        }
+    }
 
     private final RunQueue<Query> queue = new RunQueue<>();
     private long nowNanos;
@@ -37,9 +42,48 @@ class RunQueueTest {
         assertThat(Collections.frequency(runSlices(100), single)).isBetween(49, 51);
     }
 
+    @Test
+    void largeQueriesRunInTheOrderOfTheirStartPlusDelay() {
+        Query expensive = startLargeQuery(1000);
+        Query cheap = startLargeQuery(100);
+        assertThat(runSlices(10)).containsOnly(cheap);
+        Query laterCheap = startLargeQuery(100);
+        assertThat(runSlices(500)).containsOnly(cheap);
+        Query latestCheap = startLargeQuery(100);
+
+        assertThat(Stream.generate(queue::pollQuery).limit(4))
+                .containsExactly(cheap, laterCheap, expensive, latestCheap);
+    }
+
+    @Test
+    void smallQueriesOvertakeALargeOneButDoNotStarveIt() {
+        Query large = startLargeQuery(100);
+        runSlices(1000);
+        addQueries(20, new Query(1, false, 0));
+
+        assertThat(Collections.frequency(runSlices(10 * RunQueue.BATCH_LANE_PERIOD), large))
+                .isEqualTo(10);
+    }
+
+    @Test
+    void aSmallQueryFinishesItsTasksBeforeNewerOnesStart() {
+        Query older = new Query(new RunQueue.Priority(1, false, 0, nowNanos), 1_000_000);
+        nowNanos += 10_000_000;
+        addQueries(5, new Query(new RunQueue.Priority(1, false, 0, nowNanos), 0));
+        addQueries(1, older);
+
+        assertThat(runSlices(5)).containsOnly(older);
+    }
+
+    private Query startLargeQuery(long delayMillis) {
+        Query query = new Query(new RunQueue.Priority(1, false, delayMillis * 1_000_000, nowNanos), 0);
+        addQueries(1, query);
+        return query;
+    }
+
     private void addQueries(int queryCount, Query query) {
         for (int index = 0; index < queryCount; index++) {
-            queue.addQuery(query, query.roleId(), query.isBackground(), query.cpuNanos(), nowNanos);
+            queue.addQuery(query, query.priority(), query.cpuNanos(), nowNanos);
         }
     }
 
@@ -48,7 +92,7 @@ class RunQueueTest {
         while (order.size() < sliceCount) {
             Query query = queue.pollQuery();
             nowNanos += SLICE_NANOS;
-            queue.recordSlice(query.roleId(), SLICE_NANOS);
+            queue.recordSlice(query.priority().roleId(), SLICE_NANOS);
             addQueries(1, query);
             order.add(query);
         }

@@ -82,7 +82,7 @@ class TaskSchedulerTest {
     @Test
     void countsTheStarvedTimeOfOverlappingSlicesOnce() throws InterruptedException {
         long startNanos = System.nanoTime();
-        TaskScheduler.QueryQueue queue = scheduler.createQueue(0, false);
+        TaskScheduler.QueryQueue queue = scheduler.createQueue(0, false, 0);
         TaskGroup group = new TaskGroup(queue, reportedError::complete, () -> false);
         CompletableFuture<Void> secondTaskStarted = new CompletableFuture<>();
         CompletableFuture<Void> delay =
@@ -99,7 +99,7 @@ class TaskSchedulerTest {
     }
 
     private TaskGroup createGroup() {
-        return new TaskGroup(scheduler.createQueue(0, false), reportedError::complete, () -> false);
+        return new TaskGroup(scheduler.createQueue(0, false, 0), reportedError::complete, () -> false);
     }
 
     /** Returns awaitedFuture from every time slice, and never finishes. */

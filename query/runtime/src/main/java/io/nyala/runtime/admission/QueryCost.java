@@ -29,6 +29,8 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     private static final int WRITE_COPY_COUNT = 5;
     private static final double ROW_OVERHEAD_BYTES = 24;
     private static final double VALUE_BYTES = 16;
+    private static final double DELAY_NANOS_PER_ROW_OR_BYTE = 2;
+    private static final double MAX_DELAY_NANOS = 1e9;
     private static final double MAX_STATE_BYTES = 1e15;
 
     public static QueryCost estimateCost(PlannedQuery query) {
@@ -91,6 +93,15 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     public static boolean isBackground(ResourceRequest resources, int nodeCount) {
         return PermitServer.isReserved(resources.getAdmission())
                 || (double) resources.getExpressionRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
+    }
+
+    /** Returns how long cheaper queries that arrive later may overtake this one, or 0 if it is not large. */
+    public static long getDelayNanos(ResourceRequest resources) {
+        double size = (double) resources.getRowCount();
+        for (int fragmentId = 0; fragmentId < resources.getFragmentStateBytesCount(); fragmentId++) {
+            size += (double) resources.getFragmentStateBytes(fragmentId);
+        }
+        return (long) Math.min(DELAY_NANOS_PER_ROW_OR_BYTE * size, MAX_DELAY_NANOS);
     }
 
     public boolean isLarge() {

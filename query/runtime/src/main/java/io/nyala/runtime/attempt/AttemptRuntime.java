@@ -58,6 +58,7 @@ public final class AttemptRuntime {
     /** Call once a second, since a change of the loads calls no membership listener. */
     public void recordLoads(MembershipView view) {
         tailFactor = LoadMeter.estimateTailFactor(view);
+        history.loadTrends().recordLoads(view);
     }
 
     SchedulingInput createSchedulingInput(QueryRequest request, Exclusions exclusions, RandomGenerator random) {

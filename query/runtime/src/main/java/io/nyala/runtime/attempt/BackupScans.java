@@ -152,11 +152,11 @@ final class BackupScans {
     }
 
     /**
-     * In a busy cluster, backup scans make the other replicas late in turn, so the budget buys fewer. A flagged worker is not
-     * merely busy. See journal/backup-scans.md.
+     * Many late nodes mean a burst, in which backup scans would make the other replicas late in turn, so each further group
+     * costs more. A flagged worker is not merely busy. See journal/backup-scans.md.
      */
     private double getPriceFactor(Participant lateNode) {
-        return runtime.isFlagged(lateNode.getWorker().name()) ? 1 : Math.pow(runtime.getTailFactor(), 3);
+        return runtime.isFlagged(lateNode.getWorker().name()) ? 1 : Math.pow(groupCount + 1, 2);
     }
 
     private String getCoordinatorName() {

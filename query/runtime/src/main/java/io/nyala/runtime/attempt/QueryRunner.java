@@ -155,6 +155,7 @@ public final class QueryRunner {
         return new QueryShare(
                 resources.getRoleId(),
                 QueryCost.isBackground(resources, assignment.nodeCount()),
+                QueryCost.getDelayNanos(resources),
                 resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes());
     }
 

@@ -110,7 +110,7 @@ final class ScanTracker {
                             UNCOMPARED_FACTOR * busyFactor * costNanos, TAIL_PEER_FACTOR * (double) firstDeliveryNanos);
             if (scan.groupCount < MAX_GROUP_COUNT
                     && (double) (nowNanos - scan.lastStartNanos)
-                            > (timeoutNanos + MARGIN_NANOS) * (1 + scan.groupCount)) {
+                            > (timeoutNanos + MARGIN_NANOS * tailFactor * tailFactor) * (1 + scan.groupCount)) {
                 scan.groupCount++;
                 scan.lastStartNanos = nowNanos;
                 nodeIndexes.add(scan.nodeIndex);

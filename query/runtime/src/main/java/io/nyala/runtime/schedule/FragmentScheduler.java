@@ -32,6 +32,8 @@ public final class FragmentScheduler {
 
     private static final int MAX_HOT_SCAN_FILE_COUNT = 40;
     private static final double RECEIVED_BYTE_NANOS = 4;
+    /** The coordinator's processor time for one node's start message and report. */
+    private static final double COORDINATION_NANOS = 300_000;
     /** Merging a file's cached aggregate states takes about this share of the time of its scan. */
     private static final double CACHED_WORK_SHARE = 0.1;
 
@@ -40,6 +42,7 @@ public final class FragmentScheduler {
     private final List<Fragment> fragments;
     private final IntFunction<List<DataFile>> scanFiles;
     private final SchedulingInput input;
+    private final int fileCount;
     private final ReplicaChooser chooser;
     private final Map<Integer, List<ReplicatedFile>> replicatedFiles = new HashMap<>();
     private final Map<Integer, Map<Participant, Double>> workByFragmentId = new HashMap<>();
@@ -48,7 +51,15 @@ public final class FragmentScheduler {
         this.fragments = plan.fragments();
         this.scanFiles = scanFiles;
         this.input = input;
-        this.chooser = new ReplicaChooser(input);
+        this.fileCount = countFiles();
+        long maxShuffleBytes = 0;
+        for (Fragment fragment : fragments) {
+            if (fragment.placement() == Fragment.Placement.HASH) {
+                maxShuffleBytes = Math.max(maxShuffleBytes, fragment.estimatedInputBytes());
+            }
+        }
+        this.chooser = new ReplicaChooser(
+                input, fileCount, ShuffleSizing.getReceiverCount(maxShuffleBytes, getMaxSenderCount()));
     }
 
     /**
@@ -105,6 +116,8 @@ public final class FragmentScheduler {
         }
         Map<Integer, List<Participant>> nodesByHashGroup = new HashMap<>();
         if (isLargeCluster()) {
+            chooser.getParticipants().getFirst().receivingNanos +=
+                    COORDINATION_NANOS * Math.max(0, getMaxSenderCount() - 1) / input.processorCount();
             bytesByHashGroup.forEach((hashGroup, byteCount) ->
                     reserveReceivers(byteCount).ifPresent(receivers -> nodesByHashGroup.put(hashGroup, receivers)));
         }
@@ -224,6 +237,21 @@ public final class FragmentScheduler {
                                 + files.stream().mapToLong(DataFile::rowCount).sum());
     }
 
+    private int countFiles() {
+        int count = 0;
+        for (Fragment fragment : fragments) {
+            for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
+                count +=
+                        scan.isReplicated() ? 0 : scanFiles.apply(scan.scanId()).size();
+            }
+        }
+        return count;
+    }
+
+    private int getMaxSenderCount() {
+        return Math.min(fileCount, input.view().getAvailableWorkers().size());
+    }
+
     private boolean isLargeCluster() {
         return input.view().getAvailableWorkers().size() >= ReplicaChooser.LARGE_CLUSTER_WORKER_COUNT;
     }
@@ -233,15 +261,7 @@ public final class FragmentScheduler {
      * every sender, so a receiver's own scan would delay all of them. Returns nothing for a shuffle to one node.
      */
     private Optional<List<Participant>> reserveReceivers(long byteCount) {
-        int fileCount = 0;
-        for (Fragment fragment : fragments) {
-            for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
-                fileCount +=
-                        scan.isReplicated() ? 0 : scanFiles.apply(scan.scanId()).size();
-            }
-        }
-        int senderCount = Math.min(fileCount, input.view().getAvailableWorkers().size());
-        int nodeCount = ShuffleSizing.getReceiverCount(byteCount, senderCount);
+        int nodeCount = ShuffleSizing.getReceiverCount(byteCount, getMaxSenderCount());
         if (nodeCount == 1) {
             return Optional.empty();
         }

@@ -35,6 +35,14 @@ final class ReplicaChooser {
     private static final double UNUSED_WORKER_PENALTY = 20;
     private static final double RECEIVER_SPEED_EXPONENT = 3;
     private static final double JITTER = 0.2;
+    /** For a query over few files, which takes the best replica of each however small its lead, in a busy cluster. */
+    private static final double MAX_JITTER = 1.5;
+
+    private static final double JITTER_PER_LOAD = 0.05;
+    /** Each further stream of a shuffle costs its sender and its receiver this share of a start message and a report. */
+    private static final double STREAM_OPENING_SHARE = 0.25;
+    /** Like HALF_SPEED_LOAD, in a large cluster, where LoadTrends accounts for lasting differences. */
+    private static final double BACKLOG_LOAD = 200;
 
     /** From this many workers on, their measured speeds differ, and one query's work is a small part of any load. */
     static final int LARGE_CLUSTER_WORKER_COUNT = 16;
@@ -60,13 +68,25 @@ final class ReplicaChooser {
     private final Map<Integer, List<Participant>> candidatesByReplicaSetId = new HashMap<>();
     private final List<Participant> participants = new ArrayList<>();
     private final double occupyingWorkNanos;
+    private final boolean isLargeCluster;
+    private final double jitter;
+    private final double openingNanos;
     private double assignedWorkNanos;
 
-    ReplicaChooser(SchedulingInput input) {
+    /**
+     * @param fileCount the files that will be assigned
+     * @param receiverCount the nodes to which each scanning worker sends rows
+     */
+    ReplicaChooser(SchedulingInput input, int fileCount, int receiverCount) {
         this.input = input;
         int workerCount = input.view().getWorkers().size();
-        occupyingWorkNanos =
-                workerCount < LARGE_CLUSTER_WORKER_COUNT ? workerCount * MIN_OCCUPYING_NANOS : Double.POSITIVE_INFINITY;
+        isLargeCluster = workerCount >= LARGE_CLUSTER_WORKER_COUNT;
+        occupyingWorkNanos = isLargeCluster ? Double.POSITIVE_INFINITY : workerCount * MIN_OCCUPYING_NANOS;
+        jitter = isLargeCluster && fileCount < workerCount
+                ? Math.clamp(JITTER_PER_LOAD * input.history().loadTrends().getMeanLoad(), JITTER, MAX_JITTER)
+                : JITTER;
+        openingNanos = input.nodeOpeningNanos()
+                * (isLargeCluster ? 1 + STREAM_OPENING_SHARE * (receiverCount - 1) / input.processorCount() : 1);
         useWorker(getCandidate(input.localWorker()));
     }
 
@@ -225,17 +245,23 @@ final class ReplicaChooser {
     private Participant getCandidate(WorkerInfo worker) {
         return candidatesByName.computeIfAbsent(worker.name(), name -> {
             Participant candidate = new Participant(worker);
-            candidate.openingNanos =
-                    input.nodeOpeningNanos() + input.history().latencies().getLatencyNanos(name);
-            // Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike.
-            candidate.loadSlowdown = Math.min(1 + worker.load() / HALF_SPEED_LOAD, MAX_LOAD_PENALTY)
-                    * (1 + JITTER * input.random().nextDouble());
+            candidate.openingNanos = openingNanos + input.history().latencies().getLatencyNanos(name);
+            candidate.loadSlowdown = estimateLoadSlowdown(worker);
             candidate.slowdown = candidate.loadSlowdown
                     * input.view().getSlowness(name)
                     * input.history().returningWorkers().getPenalty(name)
                     * getPenalty(worker);
             return candidate;
         });
+    }
+
+    /** Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike. */
+    private double estimateLoadSlowdown(WorkerInfo worker) {
+        double slowdown = isLargeCluster
+                ? input.history().loadTrends().getSlowdown(worker.name()) * (1 + worker.load() / BACKLOG_LOAD)
+                : 1 + worker.load() / HALF_SPEED_LOAD;
+        return Math.min(slowdown, MAX_LOAD_PENALTY)
+                * (1 + jitter * input.random().nextDouble());
     }
 
     private double getReplicaPenalty(Participant candidate, DataFile file) {

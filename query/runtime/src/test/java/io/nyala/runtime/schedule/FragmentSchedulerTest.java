@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,6 +38,7 @@ class FragmentSchedulerTest {
     private final Exclusions exclusions = new Exclusions();
     private final Map<String, Integer> calibrationMicros = new HashMap<>();
     private long nowNanos;
+    private long seed = 1;
     private final SchedulingHistory history = new SchedulingHistory(() -> nowNanos);
     private final Set<String> restoringNames = new HashSet<>();
 
@@ -57,7 +59,7 @@ class FragmentSchedulerTest {
 
     @Test
     void aLargeQueryIsBalancedAndReadsEachFileOnce() {
-        List<DataFile> files = createFiles(25_000, 100_000, WORKER_COUNT);
+        List<DataFile> files = createFiles(25_000, 10_000_000, WORKER_COUNT);
 
         List<Participant> nodes = createSchedule(files, 0).nodesByFragmentId().get(2);
 
@@ -191,6 +193,67 @@ class FragmentSchedulerTest {
         assertThat(createSchedule(files, 0).participants()).noneMatch(Participant::readsRemoteFiles);
     }
 
+    @Test
+    void theCoordinatorOfAWideQueryScansLess() {
+        assertThat(countFiles(createSchedule(createFiles(10_000, 5000, WORKER_COUNT), 0), "worker-0"))
+                .isZero();
+        assertThat(countFiles(createSchedule(createFiles(25_000, 10_000_000, WORKER_COUNT), 0), "worker-0"))
+                .isBetween(75, 125);
+    }
+
+    @Test
+    void aShuffleToManyReceiversHasFewerSenders() {
+        List<DataFile> files = createFiles(2500, 500_000, WORKER_COUNT);
+
+        assertThat(createSchedule(files, 0).nodesByFragmentId().get(2)).hasSizeGreaterThan(240);
+        assertThat(createSchedule(files, 2L << 30).nodesByFragmentId().get(2)).hasSizeLessThan(200);
+    }
+
+    @Test
+    void aWorkerThatWasOverloadedDoesNotGetItsFullShareAsSoonAsItIsIdle() {
+        List<DataFile> files = createFiles(25_000, 100_000, WORKER_COUNT);
+        recordLoads(1, _ -> 0);
+        recordLoads(10, index -> index == 7 ? 2000 : 0);
+
+        recordLoads(5, _ -> 0);
+        assertThat(countFiles(createSchedule(files, 0), "worker-7")).isBetween(15, 45);
+        recordLoads(80, _ -> 0);
+        assertThat(countFiles(createSchedule(files, 0), "worker-7")).isGreaterThan(75);
+    }
+
+    @Test
+    void coordinatorsOfABusyClusterDoNotAllChooseTheReplicaWithASmallLead() {
+        recordLoads(1, index -> index == 41 ? 32 : 48);
+        List<DataFile> files = List.of(new DataFile(5, 1, 1000, 0, 40, 0, List.of()));
+
+        int choiceCount = 0;
+        for (seed = 0; seed < 200; seed++) {
+            choiceCount += countFiles(createSchedule(files, 0), "worker-41");
+        }
+
+        assertThat(choiceCount).isBetween(100, 170);
+    }
+
+    private void recordLoads(int secondCount, IntUnaryOperator loadsByIndex) {
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            WorkerInfo worker = workers.get(index);
+            workers.set(
+                    index,
+                    new WorkerInfo(
+                            worker.name(),
+                            1,
+                            worker.address(),
+                            "rack",
+                            WorkerState.ALIVE,
+                            loadsByIndex.applyAsInt(index),
+                            false,
+                            false));
+        }
+        for (int second = 0; second < secondCount; second++) {
+            history.loadTrends().recordLoads(new MembershipView(workers));
+        }
+    }
+
     private static int countFiles(Schedule schedule, String workerName) {
         return schedule.participants().stream()
                 .filter(node -> node.getWorker().name().equals(workerName))
@@ -231,7 +294,7 @@ class FragmentSchedulerTest {
                 1,
                 4_000_000,
                 true,
-                new SplittableRandom(1),
+                new SplittableRandom(seed),
                 Map.of());
         return FragmentScheduler.createSchedule(plan, _ -> files, input);
     }
