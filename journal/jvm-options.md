@@ -126,3 +126,27 @@ committed pages. It took 294 ms, once, on one of six sampled workers in 80 s of 
 
 The same logs showed a full collection of 210 to 300 ms on every sampled worker within the same 30 s, because the compiled code had
 reached `SweeperThreshold`. `bin/nyala` raises that. `small-query-path.md` has the later changes to the compilers' priorities.
+
+## Five groups of workers on one fleet
+
+By worker index, under the same traffic. Shares of the core are at 300 queries/s in the third minute; planning is a dashboard's median
+at 60 queries/s in the second. One run.
+
+| Options | C2, % | Query thread, % | Planning, ms |
+|---|--:|--:|--:|
+| The JVM's inlining limits | 16.6 | 15.2 | 9.2 |
+| C1 only | 0 | 20.6 | 6.3 |
+| No replay of the AOT profile | 14.4 | 15.3 | 9.3 |
+| The same, and C2 thresholds five to ten times higher | 10.1 | 15.1 | 9.0 |
+| **Less inlining** | 6.4 | 15.1 | 8.9 |
+
+Higher thresholds made those workers the slow ones twice as often, since their kernels stay in profiled code. With less inlining on all:
+
+| Tried | Result |
+|---|---|
+| A compiler directive that keeps the planner, the transport and the runtime in unprofiled C1 code | With the AOT profile, C1 took half of the core for minutes, apparently recompiling in a loop, and those 50 workers stalled the fleet. Without the profile, planning took 7.9 against 8.4 ms |
+| C2 from 400 calls | Planning 7.0 against 8.0 ms, and 3.9 against 4.6 when warm, but C2 took 14 against 7% of the first minutes |
+| No speculation in C2 | No gain |
+
+Two pauses hit every worker in its first minute: a full collection of up to 560 ms when the loaded classes reached `MetaspaceSize`, and
+young collections of 50 to 150 ms that copied the metadata until its eighth survival. `bin/nyala` raises the first limit and lowers the second.
