@@ -41,12 +41,18 @@ public final class ValueLimits {
         return (int) length;
     }
 
+    /** Checks the length of an array before it is built as a boxed value. */
     public static int checkArrayLength(long length) {
+        EvaluationBudget.reserveScratchBytes((long) SCRATCH_BYTES_PER_ELEMENT * checkElementCount(length));
+        return (int) length;
+    }
+
+    /** Checks the length of an array that is written directly to a column. */
+    public static int checkElementCount(long length) {
         if (length > MAX_ARRAY_LENGTH) {
             throw new NyalaException(
                     PROGRAM_LIMIT_EXCEEDED, "array size exceeds the maximum allowed (" + MAX_ARRAY_LENGTH + ")");
         }
-        EvaluationBudget.reserveScratchBytes(SCRATCH_BYTES_PER_ELEMENT * length);
         return (int) length;
     }
 

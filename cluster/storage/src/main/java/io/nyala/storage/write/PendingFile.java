@@ -57,6 +57,10 @@ public final class PendingFile {
         writer.flushRowGroup();
     }
 
+    long getMetadataBytes() {
+        return writer.getMetadataBytes();
+    }
+
     boolean isFull() {
         return rowCount >= TARGET_ROW_COUNT || writer.getWrittenBytes() >= TARGET_SIZE_BYTES;
     }

@@ -103,6 +103,10 @@ public final class TableWriter implements AutoCloseable {
     @GuardedBy("this")
     private int idleFileCount;
 
+    /** Many partitions of a wide table give small row groups, whose metadata can outgrow the buffers. */
+    @GuardedBy("this")
+    private long idleMetadataBytes;
+
     @GuardedBy("this")
     private int taskCount;
 
@@ -158,7 +162,7 @@ public final class TableWriter implements AutoCloseable {
     }
 
     public synchronized long getRetainedBytes() {
-        return bufferedBytes + encodingBytes;
+        return bufferedBytes + encodingBytes + idleMetadataBytes;
     }
 
     /** Call once, after the last appendBatch has returned. */
@@ -306,6 +310,7 @@ public final class TableWriter implements AutoCloseable {
     private synchronized @Nullable PendingFile takeIdleFile(Partition partition) {
         PendingFile file = partition.idleFiles.poll();
         idleFileCount -= file == null ? 0 : 1;
+        idleMetadataBytes -= file == null ? 0 : file.getMetadataBytes();
         partition.queuedTaskCount--;
         return file;
     }
@@ -317,10 +322,11 @@ public final class TableWriter implements AutoCloseable {
         boolean expectsRows = sortOrder == null
                 ? (!isFinishing || partition.queuedTaskCount > 0) && idleFileCount < MAX_OPEN_FILE_COUNT
                 : partition.queuedTaskCount > 0 || (!isFinishing && partition == currentPartition);
-        if (!expectsRows || file.isFull()) {
+        if (!expectsRows || file.isFull() || idleMetadataBytes + file.getMetadataBytes() > memoryLimitBytes / 2) {
             return false;
         }
         idleFileCount++;
+        idleMetadataBytes += file.getMetadataBytes();
         partition.idleFiles.push(file);
         return true;
     }

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,28 @@ class TableWriterTest {
     void interleavedSmallPartitionsGetOneFileEach() {
         assertThat(writeRows(20_000, 200, new FileIdRange(1)).files()).hasSize(200);
         assertThatThrownBy(() -> writeRows(100, 1, new FileIdRange(2, 5, 5))).hasMessageContaining("more than 0 files");
+    }
+
+    @Test
+    void chargesAndBoundsTheMetadataOfOpenFiles() {
+        List<Column> columns = IntStream.range(0, 400)
+                .mapToObj(index -> new Column(index + 1, "c" + index, DataType.BIGINT, false))
+                .toList();
+        WriteLayout layout = new WriteLayout(columns, columns.subList(0, 1), List.of());
+        Vector[] vectors = new Vector[columns.size()];
+        Arrays.fill(
+                vectors,
+                new LongVector(LongStream.range(0, 2000).map(row -> row % 20).toArray(), null, 2000));
+        try (TableWriter writer = new TableWriter(store, layout, new FileIdRange(1), null)) {
+            for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
+                writer.appendBatch(new Batch(vectors, 2000));
+                writer.getWritableFuture().join();
+            }
+            List<NewFile> files = writer.finishWrite().join().files();
+            assertThat(files).hasSizeGreaterThan(20);
+            assertThat(files.stream().mapToLong(NewFile::rowCount).sum()).isEqualTo(6000);
+            assertThat(writer.getRetainedBytes()).isZero();
+        }
     }
 
     @Test

@@ -73,7 +73,7 @@ public final class ByteSink {
     }
 
     /** Also leaves room for one more word. */
-    private void reserveBytes(int count) {
+    public void reserveBytes(int count) {
         int requiredLength = Math.addExact(size + Long.BYTES, count);
         if (requiredLength > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(requiredLength, bytes.length + bytes.length / 2));

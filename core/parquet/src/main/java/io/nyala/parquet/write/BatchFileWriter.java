@@ -43,6 +43,7 @@ public final class BatchFileWriter implements Closeable {
     private static final int PAGE_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
 
     private static final int MAX_PREALLOCATED_COLUMN_COUNT = 64;
+    private static final int METADATA_BYTES_PER_CHUNK = 768;
     private static final long MAX_PAGE_BYTES = 2 << 20;
     private static final long MAX_VALUE_BYTES = 128 << 20;
     private static final long MAX_ROW_GROUP_BYTES = 96L << 20;
@@ -137,6 +138,11 @@ public final class BatchFileWriter implements Closeable {
     /** Returns the size of the flushed row groups. */
     public long getWrittenBytes() {
         return output.getPosition();
+    }
+
+    /** Estimates the heap bytes of the metadata that finishFile will write. */
+    public long getMetadataBytes() {
+        return (long) METADATA_BYTES_PER_CHUNK * (columns.size() + chunks.size());
     }
 
     public WrittenFile finishFile() throws IOException {

@@ -105,6 +105,9 @@ final class ChunkWriter {
             addPage(PageType.DICTIONARY_PAGE, 0, 0, Encoding.PLAIN)
                     .setDictionary_page_header(
                             new DictionaryPageHeader(dictionary.entries().size(), Encoding.PLAIN));
+        } else if (pages.getFirst().values() instanceof BytesVector) {
+            bodies.reserveBytes(Math.toIntExact(
+                    pages.stream().mapToLong(PageContent::estimateSizeBytes).sum()));
         }
         for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
             PageContent page = pages.get(pageIndex);

@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.vector.Batch;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * The binary encoding of batches for exchanges and spool files, which never outlive a process. It is self-describing.
@@ -31,6 +32,11 @@ public final class BatchCodec {
 
     public static Batch decodeBatch(ByteString bytes) {
         return decodeBatch(bytes.asReadOnlyByteBuffer());
+    }
+
+    /** Returns the row count of the encoded batch that starts at bytes[start]. */
+    public static int readRowCount(byte[] bytes, int start) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(start);
     }
 
     /** Decodes the batch at the position of bytes, which is neither modified nor retained. */

@@ -1,6 +1,9 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.Sources;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.aggregate.CollectingAccumulator;
 import io.nyala.function.expression.Expression.Column;
@@ -8,6 +11,10 @@ import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVector;
+import io.nyala.vector.Vector;
+import io.nyala.vector.codec.BatchCodec;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,6 +23,8 @@ import java.util.Set;
 
 /** An Aggregate node bound to its functions. Input batches hold getInputColumns(), and state batches getStateTypes(). */
 public final class AggregateLayout {
+    static final int MAX_SLICE_VALUE_COUNT = 32 * 1024;
+
     final PlanNode.Aggregate node;
     final List<AggregateFunction> functions = new ArrayList<>();
     private final List<Column> inputColumns;
@@ -79,6 +88,47 @@ public final class AggregateLayout {
             }
         }
         return true;
+    }
+
+    /**
+     * Returns input in slices whose states hold about MAX_SLICE_VALUE_COUNT collected values each. The size of an
+     * encoded state does not bound their number, since consecutive integers take almost no bits.
+     */
+    Source splitInput(Source input) {
+        return readsStates() && retainsRows
+                ? Sources.flatMapBatches(
+                        input, batch -> Sources.concatenateSources(splitBatch(batch), Sources::createBatchSource))
+                : input;
+    }
+
+    private List<Batch> splitBatch(Batch batch) {
+        List<Batch> slices = new ArrayList<>();
+        for (int firstRow = 0, row = 0; row < batch.rowCount(); firstRow = row) {
+            for (long valueCount = 0; row < batch.rowCount() && valueCount < MAX_SLICE_VALUE_COUNT; row++) {
+                valueCount += countCollectedValues(batch, row, row + 1);
+            }
+            slices.add(batch.sliceRows(firstRow, row - firstRow));
+        }
+        return slices;
+    }
+
+    /** Returns the number of values in the collecting states of the rows from firstRow to endRow of an input batch. */
+    long countCollectedValues(Batch batch, int firstRow, int endRow) {
+        long valueCount = 0;
+        for (int index = 0, columnIndex = getKeyCount(); readsStates() && index < functions.size(); index++) {
+            if (functions.get(index) instanceof CollectingAccumulator.Definition) {
+                Vector column = batch.getColumn(columnIndex);
+                BytesVector states = (BytesVector) Batches.getValues(column);
+                for (int row = firstRow; row < endRow; row++) {
+                    valueCount += column.isNull(row)
+                            ? 0
+                            : BatchCodec.readRowCount(
+                                    states.data(), states.starts()[Batches.getValueIndex(column, row)]);
+                }
+            }
+            columnIndex += node.calls().get(index).inputStates().size();
+        }
+        return valueCount;
     }
 
     /** Whether the state of a group grows with its rows, so that aggregating them early would save no memory. */

@@ -137,6 +137,7 @@ public final class Aggregation implements SinkFactory {
         private final RowStore firstRows = new RowStore(Columns.getTypes(layout.getInputColumns()), context);
         private @Nullable RowPartitioner inputPartitioner;
         private @Nullable RowPartitioner statePartitioner;
+        private long collectedValueCount;
 
         @Override
         public void pushBatch(Batch batch) {
@@ -197,7 +198,9 @@ public final class Aggregation implements SinkFactory {
         }
 
         private boolean canKeepRows(Batch batch) {
+            collectedValueCount += layout.countCollectedValues(batch, 0, batch.rowCount());
             return firstRows.getRowCount() < MAX_UNPARTITIONED_COUNT
+                    && Long.BYTES * collectedValueCount <= MAX_UNPARTITIONED_BYTES
                     && firstRows.getRetainedBytes() + Batches.getFlatBytes(batch)
                             <= Math.min(MAX_UNPARTITIONED_BYTES, context.getBufferBytes());
         }

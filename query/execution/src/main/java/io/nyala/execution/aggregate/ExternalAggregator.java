@@ -46,7 +46,7 @@ final class ExternalAggregator {
 
     private final WorkingSet workingSet;
     private final GroupAggregator table;
-    private final long maxTableBytes;
+    private long maxTableBytes;
     private Batch lastBatch = Batches.EMPTY;
     private long addedRowCount;
 
@@ -63,16 +63,11 @@ final class ExternalAggregator {
         this.context = context;
         keyIndexes = RowRanges.getRange(0, layout.getKeyCount());
         workingSet = new WorkingSet(context);
-        // The rest of the grant is for the table's growth, or for sorting the rows of calls with ORDER BY.
-        int grantDivisor = layout.isMergeable() ? 2 : 3;
-        long tableBytes = (layout.retainsRows() && layout.readsStates()
+        reserveTableBytes((layout.retainsRows() && layout.readsStates()
                                 ? TABLE_BYTES_PER_ENCODED_BYTE
                                 : TABLE_BYTES_PER_INPUT_BYTE)
                         * input.getFlatBytes()
-                + TABLE_BYTES_PER_ROW * input.getRowCount();
-        maxTableBytes =
-                workingSet.reserveUpTo(Math.min(grantDivisor * tableBytes, WorkingSet.getMaxSharedBytes(context)))
-                        / grantDivisor;
+                + TABLE_BYTES_PER_ROW * input.getRowCount());
         table = new GroupAggregator(layout, ArrayPolicy.DENSE, workingSet.getContext());
     }
 
@@ -98,12 +93,25 @@ final class ExternalAggregator {
         return Sources.runOnClose(Sources.continueWith(steps, aggregator::finishPass), aggregator.workingSet::close);
     }
 
+    private void reserveTableBytes(long tableBytes) {
+        // The rest of the grant is for the table's growth, or for sorting the rows of calls with ORDER BY.
+        int grantDivisor = layout.isMergeable() ? 2 : 3;
+        maxTableBytes = Math.max(
+                maxTableBytes,
+                workingSet.reserveUpTo(Math.min(grantDivisor * tableBytes, WorkingSet.getMaxSharedBytes(context)))
+                        / grantDivisor);
+    }
+
     private Source addRows(SpillableRows rows, Consumer<Batch> consumer) {
+
         return Sources.stopWhen(
-                Sources.consumeBatches(rows.openReader(), batch -> {
+                Sources.consumeBatches(layout.splitInput(rows.openReader()), batch -> {
                     consumer.accept(batch);
                     lastBatch = batch;
                     addedRowCount += batch.rowCount();
+                    if (workingSet.getUsedBytes() > maxTableBytes) {
+                        reserveTableBytes(2 * workingSet.getUsedBytes());
+                    }
                 }),
                 this::hasOverflowed);
     }

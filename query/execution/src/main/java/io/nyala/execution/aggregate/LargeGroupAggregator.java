@@ -31,6 +31,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -69,9 +70,21 @@ final class LargeGroupAggregator {
     private Source computeCall(int callIndex) {
         AggregateCall call = layout.node.calls().get(callIndex);
         AggregateFunction function = layout.functions.get(callIndex);
-        if (function instanceof CollectingAccumulator.Definition definition && definition.rankFinisher() != null) {
+        if (!(function instanceof CollectingAccumulator.Definition definition)) {
+            return accumulateRows(call, function);
+        }
+        if (definition.rankFinisher() != null) {
             return computeByRank(call, definition);
         }
+        // One value at a time, so that each may take the whole limit, whatever the number of threads.
+        CompletableFuture<Void> endFuture = new CompletableFuture<>();
+        return Sources.runOnClose(
+                Sources.continueAfter(
+                        context.memory().enqueueExclusiveStep(endFuture), _ -> accumulateRows(call, function)),
+                () -> endFuture.complete(null));
+    }
+
+    private Source accumulateRows(AggregateCall call, AggregateFunction function) {
         Accumulator accumulator = function.createAccumulator(context.evaluationContext());
         MemoryReservation reservation = resultReservation.createChild();
         Source steps = Sources.consumeBatches(openArguments(call), batch -> {
@@ -100,7 +113,7 @@ final class LargeGroupAggregator {
         }
         int[] columnIndexes = Columns.getIndexes(layout.getInputColumns(), columns);
         Column filter = call.filter();
-        Source selectedRows = Sources.mapBatches(rows.openReader(), batch -> {
+        Source selectedRows = Sources.mapBatches(layout.splitInput(rows.openReader()), batch -> {
             Batch selected = new Batch(Batches.selectColumns(batch, columnIndexes), batch.rowCount());
             if (filter == null) {
                 return selected;

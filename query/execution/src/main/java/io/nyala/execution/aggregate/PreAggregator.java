@@ -165,9 +165,14 @@ final class PreAggregator implements AutoCloseable {
     }
 
     private long getMaxRetainedBytes() {
+        // The tables of many pipelines double at about the same time, which would pass the limit before any is flushed.
+        long instanceBytes = context.memory().getGrantLimitBytes()
+                / Math.max(1, context.memory().getActiveInstanceCount());
         return context.memory().isUnderPressure()
                 ? context.getBufferBytes()
-                : Math.min(maxRetainedBytes, context.spillSpace().getThresholdBytes());
+                : Math.min(
+                        Math.min(maxRetainedBytes, instanceBytes),
+                        context.spillSpace().getThresholdBytes());
     }
 
     /** Collected rows do not shrink, so they leave while they are in the cache, once each state is long enough. */

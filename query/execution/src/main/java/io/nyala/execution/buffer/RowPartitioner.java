@@ -23,7 +23,7 @@ public final class RowPartitioner implements AutoCloseable {
     private static final int MAX_BUFFERED_ROW_COUNT = 128 * 1024;
     private static final int MIN_BATCH_ROW_COUNT = 512;
     private static final long MAX_BUFFERED_BYTES = 8 << 20;
-    private static final long MIN_BATCH_BYTES = 32 * 1024;
+    private static final int MIN_BATCHES_PER_BUFFER = 32;
     private static final long MAX_BATCH_BYTES = 224 * 1024;
 
     private final List<DataType> types;
@@ -101,7 +101,7 @@ public final class RowPartitioner implements AutoCloseable {
         long stringBytes = Batches.getStringBytes(batch);
         long batchBytes = Math.clamp(
                 Math.min(MAX_BUFFERED_BYTES, context.getBufferBytes()) / buffers.length,
-                MIN_BATCH_BYTES,
+                context.memory().getMinBufferBytes() / MIN_BATCHES_PER_BUFFER,
                 MAX_BATCH_BYTES);
         long rowBytes = 1 + 9L * types.size() + stringBytes / Math.max(1, rowCount);
         int maxRowCount =

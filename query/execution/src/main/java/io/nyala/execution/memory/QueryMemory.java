@@ -4,11 +4,16 @@ import io.nyala.common.NyalaException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One query's account in a MemoryPool, whose monitor guards the mutable fields. */
 public final class QueryMemory implements AutoCloseable {
+    private static final long MIN_BUFFER_BYTES = 1 << 20;
+    private static final int MIN_BUFFERS_PER_INSTANCE = 10;
+
     final MemoryPool pool;
     final MemoryAccount account;
     final Consumer<NyalaException> failureHandler;
@@ -22,6 +27,8 @@ public final class QueryMemory implements AutoCloseable {
     boolean isEvicted;
     boolean isClosed;
     volatile boolean exceedsGrantLimit;
+    private final AtomicReference<CompletableFuture<?>> exclusiveSteps = new AtomicReference<>(MemoryPool.READY);
+    private final AtomicInteger activeInstanceCount = new AtomicInteger();
     private volatile CompletableFuture<Void> awaitedWrite = MemoryPool.READY;
     private @Nullable MemoryReservation largestPinnedReservation;
 
@@ -62,6 +69,31 @@ public final class QueryMemory implements AutoCloseable {
     /** Returns the most that reserveUpTo and tryReserve grant to the whole query. */
     public long getGrantLimitBytes() {
         return account.getGrantLimitBytes();
+    }
+
+    /**
+     * Queues a step that pins much memory and ends with endFuture, and returns a future that completes when the earlier ones
+     * have ended. A step must wait only for the local disk.
+     */
+    public CompletableFuture<?> enqueueExclusiveStep(CompletableFuture<?> endFuture) {
+        return exclusiveSteps.getAndUpdate(earlierSteps -> CompletableFuture.allOf(earlierSteps, endFuture));
+    }
+
+    /** Counts the pipeline instances that have read a row and have not ended. Each may hold buffers. */
+    public void addActiveInstances(int deltaCount) {
+        activeInstanceCount.addAndGet(deltaCount);
+    }
+
+    public int getActiveInstanceCount() {
+        return activeInstanceCount.get();
+    }
+
+    /** Returns the size to which each buffer shrinks under pressure. Those of all active instances fit the limit. */
+    public long getMinBufferBytes() {
+        return Math.clamp(
+                account.limitBytes / MIN_BUFFERS_PER_INSTANCE / Math.max(1, activeInstanceCount.get()),
+                MIN_BUFFER_BYTES / 8,
+                MIN_BUFFER_BYTES);
     }
 
     /** Whether the query or the pool has pinned so much that buffers should shrink. Takes no lock. */

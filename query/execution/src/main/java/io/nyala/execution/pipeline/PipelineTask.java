@@ -76,6 +76,10 @@ final class PipelineTask extends Task {
 
     @Override
     protected void releaseResources() {
+        if (hasReadRow) {
+            hasReadRow = false;
+            pipeline.memory.addActiveInstances(-1);
+        }
         try (Source _ = source;
                 Sink _ = sink) {
             source = null;
@@ -103,6 +107,7 @@ final class PipelineTask extends Task {
         if (batch != null) {
             if (!hasReadRow && batch.rowCount() > 0) {
                 hasReadRow = true;
+                pipeline.memory.addActiveInstances(1);
                 shouldYield = pipeline.recordFirstRow();
             }
             return pushDownstream(batch, pipeline.sourceStatistics);

@@ -26,7 +26,6 @@ public record PlanNodeContext(
         NodeStatistics statistics,
         @Nullable MemoryReservation parent)
         implements OperatorContext {
-    private static final long MIN_BUFFER_BYTES = 1 << 20;
 
     /** Each of the buffers that getBufferBytes bounds takes this share of one thread's part of the memory limit. */
     private static final double BUFFER_SHARE = 0.125;
@@ -40,7 +39,7 @@ public record PlanNodeContext(
         long shareBytes = (long) (BUFFER_SHARE * (double) memory.getLimitBytes() / getThreadCount());
         return Math.min(
                 spillSpace.getThresholdBytes(),
-                memory.isUnderPressure() ? MIN_BUFFER_BYTES : Math.max(MIN_BUFFER_BYTES, shareBytes));
+                Math.max(memory.getMinBufferBytes(), memory.isUnderPressure() ? 0 : shareBytes));
     }
 
     @Override

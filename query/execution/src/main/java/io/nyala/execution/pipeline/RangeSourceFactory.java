@@ -2,6 +2,7 @@ package io.nyala.execution.pipeline;
 
 import io.nyala.vector.Batch;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Emits rows 0 to rowCount - 1 of a finished result, in batches that the instances claim. */
 public final class RangeSourceFactory implements SourceFactory {
@@ -16,6 +17,11 @@ public final class RangeSourceFactory implements SourceFactory {
     @FunctionalInterface
     public interface RangeReader {
         Batch readRows(int firstRow, int rowCount);
+
+        /** Whether a result of fewer than rowCount rows is a non-empty prefix of the range, whose rest is yet to be read. */
+        default boolean returnsPrefixes() {
+            return false;
+        }
     }
 
     public RangeSourceFactory(int rowCount, boolean isOrdered, RangeReader reader) {
@@ -44,11 +50,23 @@ public final class RangeSourceFactory implements SourceFactory {
 
     @Override
     public Source createSource() {
-        return new SupplierSource(() -> {
-            long firstRow = nextRow.getAndAdd(Batch.TARGET_ROW_COUNT);
-            return firstRow >= rowCount
-                    ? null
-                    : reader.readRows((int) firstRow, (int) Math.min(Batch.TARGET_ROW_COUNT, rowCount - firstRow));
+        return new SupplierSource(new SupplierSource.BatchSupplier() {
+            private long firstRow;
+            private long endRow;
+
+            @Override
+            public @Nullable Batch getNextBatch() {
+                if (firstRow >= endRow) {
+                    firstRow = nextRow.getAndAdd(Batch.TARGET_ROW_COUNT);
+                    endRow = Math.min(firstRow + Batch.TARGET_ROW_COUNT, rowCount);
+                }
+                if (firstRow >= endRow) {
+                    return null;
+                }
+                Batch batch = reader.readRows((int) firstRow, (int) (endRow - firstRow));
+                firstRow = reader.returnsPrefixes() ? firstRow + batch.rowCount() : endRow;
+                return batch;
+            }
         });
     }
 }

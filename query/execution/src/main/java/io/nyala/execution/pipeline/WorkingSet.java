@@ -4,10 +4,9 @@ import io.nyala.execution.memory.MemoryReservation;
 
 /**
  * Memory that is granted in advance for one step over spilled rows, such as the hash table of one partition. A request
- * never waits for another query: the step adapts to the grant, which is at least MIN_BYTES.
+ * never waits for another query: the step adapts to the grant, which is at least two minimal buffers.
  */
 public final class WorkingSet implements AutoCloseable {
-    private static final long MIN_BYTES = 2 << 20;
 
     /** Further instances take what remains, and partition their rows again if that is too little. */
     private static final int MAX_SHARING_COUNT = 4;
@@ -19,7 +18,8 @@ public final class WorkingSet implements AutoCloseable {
     public WorkingSet(PlanNodeContext owner) {
         reservation = owner.memory().createReservation(owner.operatorName());
         context = owner.withParent(reservation);
-        minBytes = Math.min(MIN_BYTES, owner.spillSpace().getThresholdBytes());
+        minBytes = Math.min(
+                2 * owner.memory().getMinBufferBytes(), owner.spillSpace().getThresholdBytes());
     }
 
     /** Returns the most that a step should request if it is the only one of its operator. */

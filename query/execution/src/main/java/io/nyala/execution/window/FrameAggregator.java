@@ -9,6 +9,7 @@ import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.function.Accumulator;
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.aggregate.CollectingAccumulator;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.ArrayGather;
@@ -72,6 +73,11 @@ final class FrameAggregator implements WindowEvaluator {
         try (MemoryReservation frameReservation = context.createReservation()) {
             return evaluateFrames(firstRow, rowCount, createStates(frameReservation));
         }
+    }
+
+    /** Whether the state of a frame grows with its rows. */
+    boolean retainsRows() {
+        return function instanceof CollectingAccumulator.Definition;
     }
 
     private Level storeLevel(List<DataType> types, int rowCount, RangeSourceFactory.RangeReader reader) {

@@ -1,6 +1,7 @@
 package io.nyala.execution.window;
 
 import io.nyala.common.Futures;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.IndexedRows;
 import io.nyala.execution.buffer.PagedRows;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * the segment trees can all spill. The usual evaluators read them through page caches, on a thread that may wait for the disk.
  */
 final class PagedWindow {
-    /** One job returns about this many bytes of input columns. */
+    /** One job returns about this many bytes. */
     private static final long JOB_BYTES = 1 << 20;
 
     private final WindowLayout layout;
@@ -79,23 +80,22 @@ final class PagedWindow {
     }
 
     private @Nullable CompletableFuture<Iterator<Batch>> startJob() {
-        int firstRow = nextRow;
-        long rowCount = sortedRows.getRowCount();
-        if (firstRow == rowCount) {
+        int rowCount = (int) sortedRows.getRowCount();
+        if (nextRow == rowCount) {
             return null;
         }
-        long rowBytes = Long.BYTES * (1L + layout.node().calls().size()) + sortedRows.getFlatBytes() / rowCount;
-        int endRow = (int) Math.min(rowCount, firstRow + Math.max(1, JOB_BYTES / rowBytes));
-        nextRow = endRow;
         return context.spillSpace().submitBlockingJob(() -> {
             long startNanos = System.nanoTime();
             RangeSourceFactory.RangeReader reader = getOrCreateOutputReader();
             List<Batch> batches = new ArrayList<>();
-            for (int row = firstRow; row < endRow; row += batches.getLast().rowCount()) {
+            for (long byteCount = 0; nextRow < rowCount && byteCount < JOB_BYTES; ) {
                 context.checkCancellation();
                 // A batch within one page shares the page's strings instead of copying them.
-                int pageEndRow = pageStarts[Math.abs(Arrays.binarySearch(pageStarts, row) + 1)];
-                batches.add(reader.readRows(row, Math.min(Batch.TARGET_ROW_COUNT, Math.min(pageEndRow, endRow) - row)));
+                int pageEndRow = pageStarts[Math.abs(Arrays.binarySearch(pageStarts, nextRow) + 1)];
+                Batch batch = reader.readRows(nextRow, Math.min(Batch.TARGET_ROW_COUNT, pageEndRow - nextRow));
+                batches.add(batch);
+                nextRow += batch.rowCount();
+                byteCount += Batches.getFlatBytes(batch);
             }
             context.statistics().addCpuNanos(System.nanoTime() - startNanos);
             return batches.iterator();

@@ -70,11 +70,16 @@ record WindowInput(WindowLayout layout, IndexedRows rows, Segments partitions, S
                 .map(call -> WindowEvaluator.create(call, this, context))
                 .toList();
         int[] passedIndexes = Columns.getIndexes(layout.inputColumns(), layout.passedColumns());
-        return (firstRow, rowCount) -> {
+        RangeSourceFactory.RangeReader reader = (firstRow, rowCount) -> {
             Vector[] results = new Vector[evaluators.size()];
             Arrays.setAll(results, index -> evaluators.get(index).evaluateRows(firstRow, rowCount));
             Vector[] passedValues = rows.gatherColumns(passedIndexes, RowRanges.getRange(firstRow, rowCount), rowCount);
             return new Batch(Batches.joinColumns(passedValues, results), rowCount);
         };
+        return evaluators.stream()
+                        .anyMatch(evaluator ->
+                                evaluator instanceof FrameAggregator aggregator && aggregator.retainsRows())
+                ? new BoundedOutputReader(reader, evaluators.size())
+                : reader;
     }
 }

@@ -32,7 +32,10 @@ public final class CollectingAccumulator implements Accumulator {
     /** Computes the result of a group with at least one row. */
     @FunctionalInterface
     public interface Finisher {
-        /** columns holds the collected arguments, and parameters the boxed values of the others. */
+        /**
+         * Returns the boxed result, or a FlatVector of one row. columns holds the collected arguments, and parameters the
+         * boxed values of the others.
+         */
         @Nullable
         Object computeResult(FlatVector[] columns, List<Object> parameters, EvaluationContext context);
     }
@@ -94,7 +97,9 @@ public final class CollectingAccumulator implements Accumulator {
     /** Replaces columns and rowGroups for the numbers of an ordered-set aggregate. */
     private final @Nullable NumberLists numbers;
 
+    /** Empty while all rows belong to group 0. */
     private int[] rowGroups = new int[0];
+
     private int[] rowCounts = new int[0];
 
     /** The rows in group order, and the end of each group among them. Null after a change. */
@@ -223,19 +228,27 @@ public final class CollectingAccumulator implements Accumulator {
                     ? null
                     : definition.finisher.computeResult(
                             gatherGroup(firstGroup + index), parameterValues.getRow(parameterTypes, index), context);
-            EvaluationBudget.addResultBytes(ValueLimits.estimateBytes(result));
-            results.appendValue(result);
+            if (result instanceof FlatVector vector) {
+                if (groupCount == 1) {
+                    return vector;
+                }
+                EvaluationBudget.addCopiedRows(vector, RowRanges.getSequence(1), 1);
+                results.appendVector(vector);
+            } else {
+                EvaluationBudget.addResultBytes(ValueLimits.estimateBytes(result));
+                results.appendValue(result);
+            }
         }
         return results.build();
     }
 
-    /** Counts the values three times, or twice in numbers, which copies one group at a time, to cover the copies that getStates and getResults make. */
+    /** Counts the values again for the copy in a state or result, and a third time if they have to be gathered by group. */
     @Override
     public long getRetainedBytes() {
         return (numbers == null ? 0 : 2 * numbers.getRetainedBytes())
                 + 8L * rowGroups.length
                 + 8L * rowCounts.length
-                + 3
+                + (rowGroups.length == 0 ? 2 : 3)
                         * columns.stream()
                                 .mapToLong(VectorBuilder::getRetainedBytes)
                                 .sum()
@@ -265,10 +278,12 @@ public final class CollectingAccumulator implements Accumulator {
     }
 
     private void assignRow(int group, int row) {
-        if (row >= rowGroups.length) {
-            rowGroups = Arrays.copyOf(rowGroups, row + row / 2 + 16);
+        if (group > 0 || rowGroups.length > 0) {
+            if (row >= rowGroups.length) {
+                rowGroups = Arrays.copyOf(rowGroups, row + row / 2 + 16);
+            }
+            rowGroups[row] = group;
         }
-        rowGroups[row] = group;
         rowCounts[group]++;
         groupedRows = null;
     }
@@ -294,6 +309,9 @@ public final class CollectingAccumulator implements Accumulator {
     private FlatVector[] gatherGroup(int group) {
         if (numbers != null) {
             return new FlatVector[] {numbers.copyValues(group, rowCounts[group])};
+        }
+        if (rowGroups.length == 0) {
+            return columns.stream().map(VectorBuilder::build).toArray(FlatVector[]::new);
         }
         if (groupedRows == null) {
             int rowCount = columns.getFirst().size();

@@ -41,11 +41,13 @@ public final class SplitDistinctAggregates implements OptimizerRule {
 
     private static final Set<String> NULL_IGNORING_NAMES = Set.of("count", "sum", "avg");
 
+    private final PlanningState state;
     private final PlanningContext context;
     private final PlanCost planCost;
     private final ColumnAllocator allocator;
 
     public SplitDistinctAggregates(PlanningState state) {
+        this.state = state;
         this.context = state.context();
         this.planCost = state.planCost();
         this.allocator = context.columnAllocator();
@@ -101,7 +103,7 @@ public final class SplitDistinctAggregates implements OptimizerRule {
                 call.name(), call.arguments(), call.filter(), false, call.orderBy(), List.of(), call.outputs());
     }
 
-    private static boolean hasMinimum(AggregateCall call) {
+    static boolean hasMinimum(AggregateCall call) {
         TypeKind kind = call.outputs().getFirst().type().kind();
         return kind.isInteger()
                 || kind.isFloatingPoint()
@@ -169,7 +171,8 @@ public final class SplitDistinctAggregates implements OptimizerRule {
      */
     private PlanNode splitWithJoins(
             Aggregate aggregate, Map<Set<Column>, List<AggregateCall>> callsByInputs, List<AggregateCall> plainCalls) {
-        List<PlanNode> branches = new ArrayList<>();
+        List<PlanNode> branches =
+                new ArrayList<>(new StackedDistinctInputs(aggregate, state).extractStacks(callsByInputs.values()));
         for (Map.Entry<Set<Column>, List<AggregateCall>> distinctCalls : callsByInputs.entrySet()) {
             Aggregate branch =
                     new Aggregate(aggregate.input(), aggregate.keys(), distinctCalls.getValue(), aggregate.step());

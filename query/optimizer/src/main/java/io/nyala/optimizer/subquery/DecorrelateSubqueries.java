@@ -12,7 +12,6 @@ import io.nyala.function.expression.Expression.And;
 import io.nyala.function.expression.Expression.Case;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
-import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.registry.FunctionRegistry;
@@ -46,6 +45,7 @@ import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -190,18 +190,21 @@ public final class DecorrelateSubqueries implements OptimizerRule {
             }
         }
         Column hasTrue = allocator.allocateColumn("has_true", DataType.BOOLEAN);
-        Column hasNull = allocator.allocateColumn("has_null", DataType.BOOLEAN);
         PlanNode rows = (!PlanProperties.isDeterministic(right)
                                 || PlanTraversal.listNodes(right).size() > MAX_COPIED_NODE_COUNT)
                         && PlanProperties.isSelfContained(right)
                 ? sharedPlans.sharePlan(right)
                 : right;
-        PlanNode nullRows = new Filter(rows, new IsNull(comparison));
-        PlanNode nullRowsCopy = ColumnRenamer.createForCopy(nullRows, allocator).renamePlan(nullRows);
-        PlanNode marked = decorrelateExists(
-                decorrelateExists(left, new Filter(rows, comparison), hasTrue), nullRowsCopy, hasNull);
-        Expression unknown = new And(List.of(hasNull, new Literal(null, DataType.BOOLEAN)));
-        return Plans.appendColumns(marked, Map.of(mark, new Or(List.of(hasTrue, unknown))));
+        PlanNode marked = decorrelateExists(left, new Filter(rows, comparison), hasTrue);
+        List<Expression> disjuncts = new ArrayList<>(List.of(hasTrue));
+        for (Expression condition : UnknownComparisons.listConditions(comparison, rightColumns)) {
+            Column hasNull = allocator.allocateColumn("has_null", DataType.BOOLEAN);
+            PlanNode nullRows = new Filter(rows, condition);
+            marked = decorrelateExists(
+                    marked, ColumnRenamer.createForCopy(nullRows, allocator).renamePlan(nullRows), hasNull);
+            disjuncts.add(new And(List.of(hasNull, new Literal(null, DataType.BOOLEAN))));
+        }
+        return Plans.appendColumns(marked, Map.of(mark, new Or(disjuncts)));
     }
 
     /** Like Plans.assignColumn, but a column of an enclosing query is projected too, since a key cannot refer to it. */

@@ -3,13 +3,13 @@ package io.nyala.function.library.aggregate;
 import io.nyala.function.ValueLimits;
 import io.nyala.function.aggregate.CollectingAccumulator.Definition;
 import io.nyala.function.cast.CommonTypes;
-import io.nyala.function.column.Vectors;
 import io.nyala.function.library.nested.JsonFunctions;
 import io.nyala.function.library.text.TextFunctions;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.JsonText;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.ListVector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.nio.ByteBuffer;
@@ -26,8 +26,8 @@ public final class CollectingAggregates {
                 .declare("array_agg(T) T[]", "An array of the values, including NULL.")
                 .bindAggregate(types ->
                         new Definition(types, 1, false, CommonTypes.getArrayType(types.getFirst()), (columns, _, _) -> {
-                            ValueLimits.checkArrayLength(columns[0].size());
-                            return Vectors.listValues(columns[0], types.getFirst());
+                            ValueLimits.checkElementCount(columns[0].size());
+                            return ListVector.ofLengths(columns[0], new int[] {columns[0].size()}, null, 1);
                         }));
         FUNCTIONS
                 .declare(
@@ -40,8 +40,7 @@ public final class CollectingAggregates {
                             2,
                             true,
                             type,
-                            (columns, _, _) -> joinValues((BytesVector) columns[0], (BytesVector) columns[1])
-                                    .getValue(type, 0));
+                            (columns, _, _) -> joinValues((BytesVector) columns[0], (BytesVector) columns[1]));
                 });
         declareJsonAggregates(TypeKind.JSON);
         declareJsonAggregates(TypeKind.JSONB);
@@ -103,7 +102,7 @@ public final class CollectingAggregates {
             length += values.lengths()[row]
                     + (row > 0 && !delimiters.isNull(row) ? delimiters.lengths()[row] : 0);
         }
-        ByteBuffer output = ByteBuffer.allocate(ValueLimits.checkTextLength(length));
+        ByteBuffer output = ByteBuffer.allocate(ValueLimits.checkByteLength(length));
         for (int row = 0; row < values.size(); row++) {
             if (row > 0 && !delimiters.isNull(row)) {
                 output.put(

@@ -26,6 +26,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntHash;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -125,7 +126,8 @@ public final class OrderedSetAggregates {
     private static SortedValues sortValues(FlatVector values, DataType type, List<Object> parameters) {
         long[] longs = Vectors.findLongs(values);
         if (longs != null) {
-            RankSelector selector = new RankSelector(longs);
+            RankSelector selector =
+                    new RankSelector(longs.length == values.size() ? longs : Arrays.copyOf(longs, values.size()));
             return new SortedValues(
                     type,
                     values.size(),

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -97,6 +98,32 @@ class SpillingClusterTest {
     void aWindowReadsTheMergedRows() throws SQLException {
         assertThat(queryIntegers("SELECT id, row_number() OVER (" + ORDER + ") FROM facts ORDER BY 2"))
                 .isEqualTo(SORTED_IDS);
+    }
+
+    @Test
+    void countsTheDistinctValuesOfManyColumns() throws SQLException {
+        String calls = IntStream.range(0, 40)
+                .mapToObj(index -> "count(DISTINCT id * 7919 + " + index + ")")
+                .collect(Collectors.joining(" + "));
+        assertThat(queryIntegers("SELECT " + calls + " FROM facts WHERE part < 2 GROUP BY part"))
+                .containsExactly(40 * 25_000, 40 * 25_000);
+    }
+
+    @Test
+    void collectsConsecutiveIntegersWhoseStatesAreTiny() throws SQLException {
+        assertThat(queryIntegers("SELECT cardinality(array_agg(id)) FROM facts, generate_series(1, 3) GROUP BY part"))
+                .hasSize(12)
+                .containsOnly(75_000);
+    }
+
+    @Test
+    void evaluatesLongRunningConcatenationsInSmallBatches() throws SQLException {
+        assertThat(
+                        queryIntegers(
+                                "SELECT length(string_agg(note, '') OVER (ORDER BY id ROWS 49 PRECEDING)) FROM facts WHERE id < 5000 ORDER BY id"))
+                .isEqualTo(IntStream.rangeClosed(1, 5000)
+                        .map(rowCount -> 209 * Math.min(rowCount, 50))
+                        .toArray());
     }
 
     @Test
