@@ -118,7 +118,7 @@ public final class ValueCodec {
             case FALSE_TAG, TRUE_TAG -> tag == TRUE_TAG;
             case LONG_TAG -> input.readSInt64();
             case DOUBLE_TAG -> input.readDouble();
-            case NUMERIC_TAG -> new BigDecimal(new BigInteger(input.readByteArray()), input.readSInt32());
+            case NUMERIC_TAG -> createNumeric(new BigInteger(input.readByteArray()), input.readSInt32());
             case STRING_TAG -> input.readString();
             case BINARY_TAG -> input.readBytes();
             case INTERVAL_TAG -> new Interval(input.readSInt32(), input.readSInt32(), input.readSInt64());
@@ -157,4 +157,7 @@ public final class ValueCodec {
         });
         return new DataType(kind, 0, 0, List.of(children), List.of(fieldNames));
     }
+
+/** A value of 64 bits does not retain its BigInteger. */
+private static BigDecimal createNumeric(BigInteger unscaled, int scale) { return unscaled.bitLength() < Long.SIZE ? BigDecimal.valueOf(unscaled.longValue(), scale) : new BigDecimal(unscaled, scale); }
 }
