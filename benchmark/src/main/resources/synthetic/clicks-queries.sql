@@ -184,37 +184,72 @@ SELECT count(*) FROM clicks WHERE regexp_replace(search_phrase, '[aeiou]+ ', '_'
 -- name: several_distinct_counts
 SELECT language_code, count(DISTINCT user_id), count(DISTINCT region_id), count(DISTINCT url_hash) FROM clicks GROUP BY 1 ORDER BY 1;
 
--- The holdout queries were written after tuning. Replace them once the engine has been tuned for them.
-
--- name: holdout_daily_users
+-- name: daily_users
 SELECT view_date, count(DISTINCT user_id), count(*) FROM clicks WHERE is_robot = 0 GROUP BY 1 ORDER BY 1;
 
--- name: holdout_view_counts
+-- name: view_counts
 SELECT least(view_count, 20), count(*) FROM (SELECT count(*) AS view_count FROM clicks GROUP BY user_id) AS users GROUP BY 1 ORDER BY 1;
 
--- name: holdout_hosts
+-- name: hosts
 SELECT split_part(url, '/', 3), count(*), max(load_millis) FROM clicks GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20;
 
--- name: holdout_any_case
+-- name: any_case
 SELECT country_code, count(*) FROM clicks WHERE title ILIKE '%LOOKUP%' GROUP BY 1 ORDER BY 1;
 
--- name: holdout_slow_pages
+-- name: slow_pages
 SELECT url_hash, sum(load_millis), count(*) FROM clicks WHERE load_millis > 1000 GROUP BY 1 HAVING count(*) > 3 ORDER BY 2 DESC, 1 LIMIT 50;
 
--- name: holdout_campaigns
+-- name: campaigns
 SELECT campaign_tag_2, language_code, browser_id, count(*), sum(is_download)
 FROM clicks WHERE campaign_tag_2 <> '' GROUP BY 1, 2, 3 ORDER BY 4 DESC, 1, 2, 3 LIMIT 100;
 
--- name: holdout_median_load
+-- name: median_load
 SELECT browser_id, percentile_cont(0.5) WITHIN GROUP (ORDER BY load_millis) FROM clicks GROUP BY 1 ORDER BY 1;
 
--- name: holdout_screen_classes
+-- name: screen_classes
 SELECT CASE WHEN screen_width < 800 THEN 'small' WHEN screen_width < 1600 THEN 'medium' ELSE 'large' END,
   avg(window_width::integer * window_height), count(*)
 FROM clicks GROUP BY 1 ORDER BY 1;
 
--- name: holdout_latest_downloads
+-- name: latest_downloads
 SELECT viewed_at, user_id, url, title, referrer FROM clicks WHERE is_download = 1 AND language_code = 'ja' ORDER BY 1 DESC, view_id LIMIT 15;
 
--- name: holdout_first_visits
+-- name: first_visits
 SELECT first_date, count(*) FROM (SELECT min(view_date) AS first_date FROM clicks GROUP BY client_address, browser_id) AS visitors GROUP BY 1 ORDER BY 1;
+
+-- The holdout queries were written after tuning. Replace them once the engine has been tuned for them.
+
+-- name: holdout_weekly_reach
+SELECT date_trunc('week', viewed_at), language_code, count(DISTINCT site_id), sum(is_link) FROM clicks GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- name: holdout_bounce_rate
+SELECT traffic_source_id, count(*) FILTER (WHERE view_count = 1), count(*)
+FROM (SELECT traffic_source_id, count(*) AS view_count FROM clicks WHERE is_robot = 0 GROUP BY user_id, traffic_source_id) AS visits
+GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_slow_regions
+SELECT region_id, avg(load_millis), stddev_samp(load_millis) FROM clicks GROUP BY 1 HAVING count(load_millis) > 20 ORDER BY 2 DESC, 1 LIMIT 30;
+
+-- name: holdout_search_share
+SELECT view_date, sum(CASE WHEN search_engine_id > 0 THEN 1 ELSE 0 END)::double precision / count(*) FROM clicks GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_long_phrases
+SELECT length(search_phrase) / 10, count(*), max(search_engine_id) FROM clicks WHERE search_phrase LIKE '% % %' GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_insecure_referrers
+SELECT browser_id, count(*) FROM clicks WHERE referrer LIKE 'http://%' AND is_reload = 0 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 15;
+
+-- name: holdout_shared_addresses
+SELECT client_address, count(DISTINCT user_id), max(viewed_at) FROM clicks WHERE phone_vendor_id > 0 GROUP BY 1 ORDER BY 2 DESC, 3 DESC, 1 LIMIT 20;
+
+-- name: holdout_site_growth
+SELECT site_id, view_date, view_count - lag(view_count, 1, 0) OVER (PARTITION BY site_id ORDER BY view_date)
+FROM (SELECT site_id, view_date, count(*) AS view_count FROM clicks GROUP BY 1, 2) AS days ORDER BY 3 DESC, 1, 2 LIMIT 25;
+
+-- name: holdout_slower_than_site
+SELECT country_code, count(*) FROM clicks JOIN (SELECT site_id, max(load_millis) AS max_millis FROM clicks GROUP BY 1) AS sites USING (site_id)
+WHERE load_millis * 2 > max_millis GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_ad_clicks
+SELECT view_id, viewed_at, ad_network_id, campaign_tag_1, window_width FROM clicks
+WHERE ad_network_id BETWEEN 2 AND 9 AND window_width > window_height ORDER BY viewed_at, view_id;

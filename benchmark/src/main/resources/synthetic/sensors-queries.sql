@@ -140,37 +140,75 @@ SELECT count(*), max(cpu_user) FROM readings WHERE device_name LIKE 'unit-12%';
 -- name: correlation
 SELECT round(corr(temperature, humidity)::numeric(12, 9), 6), count(temperature) FROM readings;
 
--- The holdout queries were written after tuning. Replace them once the engine has been tuned for them.
-
--- name: holdout_ranges
+-- name: ranges
 SELECT device_id, max(temperature) - min(temperature), max(speed) FROM readings GROUP BY 1 ORDER BY 1;
 
--- name: holdout_daily_status
+-- name: daily_status
 SELECT measured_at::date, status, count(*), avg(cpu_idle) FROM readings GROUP BY 1, 2 ORDER BY 1, 2;
 
--- name: holdout_overloaded
+-- name: overloaded
 SELECT model, count(*), count(DISTINCT device_id) FROM readings JOIN devices USING (device_id) WHERE load_kg > capacity_kg GROUP BY 1 ORDER BY 1;
 
--- name: holdout_weighted_speed
+-- name: weighted_speed
 SELECT sum(speed * load_kg) / sum(load_kg), max(cpu_user + cpu_system) FROM readings WHERE status = 'ok';
 
--- name: holdout_first_faults
+-- name: first_faults
 SELECT device_name, min(measured_at), count(*) FROM readings WHERE status IN ('fault', 'offline') GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 20;
 
--- name: holdout_refuelings
+-- name: refuelings
 SELECT device_id, count(*) FROM (
   SELECT device_id, fuel_level - lag(fuel_level) OVER (PARTITION BY device_id ORDER BY measured_at) AS fuel_change
   FROM readings WHERE device_id % 20 = 0
 ) AS changes WHERE fuel_change > 0.5 GROUP BY 1 ORDER BY 1;
 
--- name: holdout_one_name
+-- name: one_name
 SELECT date_trunc('hour', measured_at), avg(humidity), min(fuel_level) FROM readings WHERE device_name LIKE 'unit-77%' GROUP BY 1 ORDER BY 1;
 
--- name: holdout_heat_map
+-- name: heat_map
 SELECT cpu_user / 10, cpu_system / 10, count(*) FROM readings GROUP BY 1, 2 ORDER BY 1, 2;
 
--- name: holdout_above_average
+-- name: above_average
 SELECT count(*) FROM readings WHERE humidity > (SELECT avg(humidity) + 25.03 FROM readings);
 
--- name: holdout_northernmost
+-- name: northernmost
 SELECT device_name, measured_at, latitude FROM readings WHERE speed > 100 ORDER BY latitude DESC, measured_at LIMIT 25;
+
+-- The holdout queries were written after tuning. Replace them once the engine has been tuned for them.
+
+-- name: holdout_weekday_load
+SELECT extract(isodow FROM measured_at), sum(load_kg), avg(speed) FILTER (WHERE speed > 0) FROM readings GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_missing_values
+SELECT device_name, count(*) - count(temperature), count(*) - count(humidity) FROM readings GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 40;
+
+-- name: holdout_model_faults
+SELECT model, status, count(*), max(cpu_system) FROM readings JOIN devices USING (device_id) WHERE status <> 'ok' GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- name: holdout_dew_point
+SELECT measured_at::date, min(temperature - (100 - humidity) / 5), avg(temperature - (100 - humidity) / 5) FROM readings GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_speeding_drivers
+SELECT driver, count(*), max(measured_at) FROM readings JOIN devices USING (device_id)
+WHERE speed >= 105 AND load_kg > 20000 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
+
+-- name: holdout_emptiest_tanks
+SELECT device_id, measured_at, fuel_level, speed FROM readings WHERE speed > 50 ORDER BY fuel_level, measured_at DESC, device_id LIMIT 100;
+
+-- name: holdout_night_activity
+SELECT fleet, count(DISTINCT device_id), avg(cpu_idle) FROM readings JOIN devices USING (device_id)
+WHERE extract(hour FROM measured_at) NOT BETWEEN 6 AND 21 AND speed > 0 GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_daily_change
+SELECT device_id, max(abs(mean_change)) FROM (
+  SELECT device_id, avg(humidity) - lag(avg(humidity)) OVER (PARTITION BY device_id ORDER BY measured_at::date) AS mean_change
+  FROM readings GROUP BY device_id, measured_at::date
+) AS days GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_load_quartiles
+SELECT status, percentile_disc(0.25) WITHIN GROUP (ORDER BY load_kg), percentile_disc(0.75) WITHIN GROUP (ORDER BY load_kg)
+FROM readings WHERE measured_at >= TIMESTAMP '2026-03-09 00:00' GROUP BY 1 ORDER BY 1;
+
+-- name: holdout_never_saturated
+SELECT model, count(*) FROM devices WHERE NOT EXISTS (
+  SELECT 1 FROM readings WHERE readings.device_id = devices.device_id AND cpu_user + cpu_system > 197
+) GROUP BY 1 ORDER BY 1;

@@ -135,9 +135,13 @@ final class SnappyDecoder {
         }
     }
 
-    private static void storeFourCopies(long word, byte[] target, int to) { for (int index = 0; index < 32; index += 8) { LittleEndian.putLong(target, to + index, word); } }
+    private static void storeFourCopies(long word, byte[] target, int to) {
+        for (int index = 0; index < 32; index += 8) {
+            LittleEndian.putLong(target, to + index, word);
+        }
+    }
 
-private static void copyFourWords(byte[] source, int from, byte[] target, int to) {
+    private static void copyFourWords(byte[] source, int from, byte[] target, int to) {
         for (int index = 0; index < 32; index += 8) {
             LittleEndian.putLong(target, to + index, LittleEndian.getLong(source, from + index));
         }
@@ -188,15 +192,19 @@ private static void copyFourWords(byte[] source, int from, byte[] target, int to
                     offset = PATTERN_OFFSETS[offset];
                 }
                 LittleEndian.putLong(target, to, firstWord);
-if (length > 8 && offset == Long.BYTES) {
- // Loading each word again would wait for the previous store.
- storeFourCopies(firstWord, target, to + 8);
- if (length > 40) { storeFourCopies(firstWord, target, to + 40); }
-} else if (length > 8) {
- LittleEndian.putLong(target, to + 8, LittleEndian.getLong(target, to - offset + 8));
- if (length > 16) { copyWords(target, to - offset + 16, target, to + 16, length - 16); }
-}
-from += kind + 1;
+                if (length > 8 && offset == Long.BYTES) {
+                    // Loading each word again would wait for the previous store.
+                    storeFourCopies(firstWord, target, to + 8);
+                    if (length > 40) {
+                        storeFourCopies(firstWord, target, to + 40);
+                    }
+                } else if (length > 8) {
+                    LittleEndian.putLong(target, to + 8, LittleEndian.getLong(target, to - offset + 8));
+                    if (length > 16) {
+                        copyWords(target, to - offset + 16, target, to + 16, length - 16);
+                    }
+                }
+                from += kind + 1;
             }
             to += length;
         }

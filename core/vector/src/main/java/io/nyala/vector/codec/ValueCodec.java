@@ -158,6 +158,10 @@ public final class ValueCodec {
         return new DataType(kind, 0, 0, List.of(children), List.of(fieldNames));
     }
 
-/** A value of 64 bits does not retain its BigInteger. */
-private static BigDecimal createNumeric(BigInteger unscaled, int scale) { return unscaled.bitLength() < Long.SIZE ? BigDecimal.valueOf(unscaled.longValue(), scale) : new BigDecimal(unscaled, scale); }
+    /** A value of 64 bits does not retain its BigInteger. */
+    private static BigDecimal createNumeric(BigInteger unscaled, int scale) {
+        return unscaled.bitLength() < Long.SIZE
+                ? BigDecimal.valueOf(unscaled.longValue(), scale)
+                : new BigDecimal(unscaled, scale);
+    }
 }

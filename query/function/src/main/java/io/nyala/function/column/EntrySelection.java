@@ -7,14 +7,18 @@ public final class EntrySelection {
 
     private static final int BLOCK_ROW_COUNT = 512;
 
-/** 1 for each entry that passes, and 0 for the others. */
+    /** 1 for each entry that passes, and 0 for the others. */
     private final byte[] increments;
 
-    private final int passingCount; private final int firstPassingEntry; private final int lastPassingEntry;
+    private final int passingCount;
+    private final int firstPassingEntry;
+    private final int lastPassingEntry;
 
     /** passingEntries ascend. */
-public EntrySelection(int entryCount, int[] passingEntries, int passingCount) {
-        this.passingCount = passingCount; firstPassingEntry = passingCount == 0 ? 0 : passingEntries[0]; lastPassingEntry = passingCount == 0 ? 0 : passingEntries[passingCount - 1];
+    public EntrySelection(int entryCount, int[] passingEntries, int passingCount) {
+        this.passingCount = passingCount;
+        firstPassingEntry = passingCount == 0 ? 0 : passingEntries[0];
+        lastPassingEntry = passingCount == 0 ? 0 : passingEntries[passingCount - 1];
         increments = new byte[entryCount];
         for (int index = 0; index < passingCount; index++) {
             increments[passingEntries[index]] = 1;
@@ -58,18 +62,25 @@ public EntrySelection(int entryCount, int[] passingEntries, int passingCount) {
             row = runEnd;
         }
         // Blocks are tested for as long as a third of them can be skipped.
-for (int balance = 1; balance >= 0 && row + BLOCK_ROW_COUNT <= rowCount; row += BLOCK_ROW_COUNT) {
- if (mayPass(ids, row, row + BLOCK_ROW_COUNT)) { selectedCount = appendRange(ids, row, row + BLOCK_ROW_COUNT, selectedRows, selectedCount); balance--; } else { balance += 2; }
-}
-return appendRange(ids, row, rowCount, selectedRows, selectedCount);
+        for (int balance = 1; balance >= 0 && row + BLOCK_ROW_COUNT <= rowCount; row += BLOCK_ROW_COUNT) {
+            if (mayPass(ids, row, row + BLOCK_ROW_COUNT)) {
+                selectedCount = appendRange(ids, row, row + BLOCK_ROW_COUNT, selectedRows, selectedCount);
+                balance--;
+            } else {
+                balance += 2;
+            }
+        }
+        return appendRange(ids, row, rowCount, selectedRows, selectedCount);
     }
 
-/** Whether an id lies between the first and the last passing entry. The loop compiles to SIMD instructions. */
-private boolean mayPass(int[] ids, int firstRow, int endRow) {
- int signs = -1;
- for (int row = firstRow; row < endRow; row++) { signs &= (ids[row] - firstPassingEntry) | (lastPassingEntry - ids[row]); }
- return signs >= 0;
-}
+    /** Whether an id lies between the first and the last passing entry. The loop compiles to SIMD instructions. */
+    private boolean mayPass(int[] ids, int firstRow, int endRow) {
+        int signs = -1;
+        for (int row = firstRow; row < endRow; row++) {
+            signs &= (ids[row] - firstPassingEntry) | (lastPassingEntry - ids[row]);
+        }
+        return signs >= 0;
+    }
 
     private int appendRange(int[] ids, int firstRow, int endRow, int[] selectedRows, int earlierCount) {
         int selectedCount = earlierCount;

@@ -45,6 +45,9 @@ record JvmSizing(int processorCount, long memoryBytes) {
     /** All workers together reserve at most this part of the machine's memory. */
     private static final int RESERVED_MEMORY_DIVISOR = 8;
 
+    /** Up to this size, a heap grows early and never shrinks. Each large query would otherwise touch its pages again. */
+    private static final long MAX_RETAINED_HEAP_BYTES = 4L << 30;
+
     static JvmSizing forThisMachine() {
         return new JvmSizing(
                 Runtime.getRuntime().availableProcessors(),
@@ -113,6 +116,9 @@ record JvmSizing(int processorCount, long memoryBytes) {
                 "-XX:-PrintWarnings"));
         if (heapBytes > MAX_SMALL_HEAP_BYTES) {
             options.add("-XX:MaxGCPauseMillis=50");
+            if (heapBytes <= MAX_RETAINED_HEAP_BYTES) {
+                options.addAll(List.of("-XX:MaxHeapFreeRatio=100", "-XX:GCTimeRatio=49"));
+            }
         } else {
             options.addAll(List.of(
                     "-XX:MaxGCPauseMillis=20",
