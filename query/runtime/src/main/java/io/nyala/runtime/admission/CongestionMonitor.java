@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.runtime.schedule.LoadLevels;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +20,6 @@ import java.util.stream.Stream;
  * causes a backlog of retries that drains by itself, so no shedding begins soon after that. See journal/scheduling.md.
  */
 public final class CongestionMonitor {
-    /** The load at which arrivals outrun a worker, so that its queue only grows. */
-    private static final int CONGESTED_LOAD = 600;
-
     /** One in this many workers congests the cluster. Queries can avoid fewer, such as a single slow machine. */
     private static final int CONGESTED_SHARE_DIVISOR = 20;
 
@@ -104,6 +102,6 @@ public final class CongestionMonitor {
     }
 
     private static boolean isCongested(WorkerInfo worker) {
-        return worker.load() >= CONGESTED_LOAD;
+        return worker.load() >= LoadLevels.CONGESTED;
     }
 }

@@ -4,24 +4,16 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.runtime.schedule.LoadLevels;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Computes a worker's load figure: the recent mean number of queries per processor that were ready to run, in percent. */
 public final class LoadMeter {
-    /** The load at which a worker has more than one query per processor, so that further ones queue. */
-    private static final int OVERLOAD_THRESHOLD = 150;
-
-    /** Short queries overtake long ones, so any number of long ones overloads a worker but does not congest it. */
-    private static final int MAX_LONG_QUERY_LOAD = 200;
-
     private static final long LONG_QUERY_CPU_NANOS = 1_000_000_000;
-    /** While nine workers in ten are below this load, one that is a few hundred milliseconds late is an exception. */
-    private static final double LOW_LOAD_THRESHOLD = 15;
 
     private static final double MAX_TAIL_FACTOR = 6;
 
-    private static final int BUSY_THRESHOLD = 50;
     private static final double LOAD_PER_QUERY = 100;
     /** One large query fills a second, so single readings say little about the next one. */
     private static final double READING_WEIGHT = 0.3;
@@ -58,7 +50,7 @@ public final class LoadMeter {
         double loadPerNano = LOAD_PER_QUERY / processorCount / (double) Math.max(1, nowNanos - lastReadNanos);
         lastReadNanos = nowNanos;
         double reading = loadPerNano * (double) demandNanos.sumThenReset()
-                + Math.min(loadPerNano * (double) longQueryDemandNanos.sumThenReset(), MAX_LONG_QUERY_LOAD);
+                + Math.min(loadPerNano * (double) longQueryDemandNanos.sumThenReset(), LoadLevels.MAX_OF_LONG_QUERIES);
         load += READING_WEIGHT * (Math.min(reading, 100_000) - load);
         return (int) load;
     }
@@ -66,7 +58,7 @@ public final class LoadMeter {
     /** Whether the worker's load is enough to explain that it is late. */
     public static boolean isWorkerBusy(MembershipView view, String workerName) {
         WorkerInfo worker = view.findWorker(workerName);
-        return worker != null && worker.load() >= BUSY_THRESHOLD;
+        return worker != null && worker.load() >= LoadLevels.BUSY;
     }
 
     /** Returns how many times longer than in an idle cluster the slowest healthy worker of a query is expected to take. */
@@ -77,7 +69,7 @@ public final class LoadMeter {
                 .toArray();
         return loads.length == 0
                 ? 1
-                : Math.clamp(loads[(loads.length - 1) * 9 / 10] / LOW_LOAD_THRESHOLD, 1, MAX_TAIL_FACTOR);
+                : Math.clamp(loads[(loads.length - 1) * 9 / 10] / LoadLevels.LOW, 1, MAX_TAIL_FACTOR);
     }
 
     /** Whether most of the available workers are overloaded. */
@@ -85,7 +77,7 @@ public final class LoadMeter {
         List<WorkerInfo> workers = view.getAvailableWorkers();
         return 2
                         * workers.stream()
-                                .filter(worker -> worker.load() >= OVERLOAD_THRESHOLD)
+                                .filter(worker -> worker.load() >= LoadLevels.OVERLOADED)
                                 .count()
                 > workers.size();
     }

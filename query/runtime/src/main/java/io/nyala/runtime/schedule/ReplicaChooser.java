@@ -19,12 +19,6 @@ import org.jspecify.annotations.Nullable;
  * on few workers, and a large one is balanced over all of them.
  */
 final class ReplicaChooser {
-    /** The load at which a worker counts as half as fast. A slow machine shows as a higher load for the same work. */
-    private static final double HALF_SPEED_LOAD = 25;
-
-    /** About the highest load that one query at a time causes. */
-    private static final double SATURATED_LOAD = 120;
-
     private static final double MAX_LOAD_PENALTY = 500;
     private static final double SLOW_PENALTY = 1e4;
     private static final double AVOIDED_PENALTY = 1e7;
@@ -41,7 +35,7 @@ final class ReplicaChooser {
     private static final double JITTER_PER_LOAD = 0.05;
     /** Each further stream of a shuffle costs its sender and its receiver this share of a start message and a report. */
     private static final double STREAM_OPENING_SHARE = 0.25;
-    /** Like HALF_SPEED_LOAD, in a large cluster, where LoadTrends accounts for lasting differences. */
+    /** Like LoadLevels.HALF_SPEED, in a large cluster, where LoadTrends accounts for lasting differences. */
     private static final double BACKLOG_LOAD = 200;
 
     /** From this many workers on, their measured speeds differ, and one query's work is a small part of any load. */
@@ -56,7 +50,6 @@ final class ReplicaChooser {
     private static final double SHARE_PER_COPY = 0.015;
 
     private static final int MAX_COPY_COUNT = 12;
-    private static final int HOT_REPLICA_LOAD = 30;
     private static final double CACHING_PENALTY = 1.3;
     /** Sending a file with less work costs its replica more than many scans do. */
     private static final double MIN_CACHED_WORK_NANOS = 1e6;
@@ -183,7 +176,7 @@ final class ReplicaChooser {
         }
         return (TOTAL_WORK_PER_SCAN_WORK * busyNanos + candidate.openingNanos)
                 * (candidate.slowdown / candidate.loadSlowdown)
-                * Math.clamp(candidate.worker.load() / SATURATED_LOAD, 1, MAX_LOAD_PENALTY);
+                * Math.clamp(candidate.worker.load() / LoadLevels.SATURATED, 1, MAX_LOAD_PENALTY);
     }
 
     /**
@@ -200,7 +193,7 @@ final class ReplicaChooser {
         double busyShare = input.history().popularity().recordScan(file.fileId()) * workers.size() * workNanos;
         List<String> replicaNames = input.replicaSets().apply(file.replicaSetId());
         int copyCount = (int) Math.min(MAX_COPY_COUNT, busyShare / SHARE_PER_COPY - replicaNames.size());
-        if (replica.worker.load() < HOT_REPLICA_LOAD) {
+        if (replica.worker.load() < LoadLevels.HOT_REPLICA) {
             return null;
         }
         SplittableRandom random = new SplittableRandom(file.fileId());
@@ -259,7 +252,7 @@ final class ReplicaChooser {
     private double estimateLoadSlowdown(WorkerInfo worker) {
         double slowdown = isLargeCluster
                 ? input.history().loadTrends().getSlowdown(worker.name()) * (1 + worker.load() / BACKLOG_LOAD)
-                : 1 + worker.load() / HALF_SPEED_LOAD;
+                : 1 + worker.load() / LoadLevels.HALF_SPEED;
         return Math.min(slowdown, MAX_LOAD_PENALTY)
                 * (1 + jitter * input.random().nextDouble());
     }
