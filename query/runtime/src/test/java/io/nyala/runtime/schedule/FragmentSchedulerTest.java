@@ -74,6 +74,14 @@ class FragmentSchedulerTest {
     }
 
     @Test
+    void smallFilesAreBalancedAmongTheOtherWorkers() {
+        Schedule schedule = createSchedule(createFiles(25_000, 100_000, WORKER_COUNT), 0);
+        assertThat(workers.subList(1, WORKER_COUNT))
+                .allSatisfy(worker ->
+                        assertThat(countFiles(schedule, worker.name())).isBetween(75, 125));
+    }
+
+    @Test
     void aSmallClusterDividesALargeQueryEvenlyUnlessAWorkerIsOverloaded() {
         workers.subList(3, WORKER_COUNT).clear();
         history.latencies().recordLatency("worker-2", 100_000_000);

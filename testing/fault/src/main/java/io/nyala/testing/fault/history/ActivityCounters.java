@@ -11,9 +11,14 @@ import java.util.TreeMap;
 /** Sums the workers' counters across restarts, to show which mechanisms a run has exercised. The sums are lower bounds. */
 final class ActivityCounters {
     private static final List<String> METRIC_NAMES = List.of(
-            "merged_files", "moved_replica_sets", "restored_replicas", "deleted_replicas", "query_extra_attempts");
+            "merged_files",
+            "moved_replica_sets",
+            "restored_replicas",
+            "deleted_replicas",
+            "query_extra_attempts",
+            "reused_plans");
     private static final List<String> QUERY_COLUMNS =
-            List.of("spilled_byte_count", "cached_result_count", "cached_file_count");
+            List.of("spilled_byte_count", "cached_result_count", "cached_file_count", "backup_scan_count");
 
     private record Counter(long processId, String name) {}
 

@@ -5,6 +5,7 @@ import io.nyala.testing.fault.history.Event.Outcome;
 import io.nyala.testing.fault.history.Event.RowGroup;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -99,6 +101,12 @@ final class Client implements AutoCloseable {
         history.appendEvent(new Event.CacheableRead(executeRead(probe.createCacheableQuery(), List.of(probe), false)));
     }
 
+    /** As runCacheableRead, with a named statement, whose plan the coordinator may reuse. */
+    void runPreparedRead(Probe probe) {
+        history.appendEvent(
+                new Event.CacheableRead(executeRead(probe.createCacheableQuery(), List.of(probe), false, true)));
+    }
+
     void runPastRead(Probe probe, long version) {
         history.appendEvent(new Event.PastRead(executeRead(probe.createPastQuery(version), List.of(probe), false)));
     }
@@ -109,13 +117,18 @@ final class Client implements AutoCloseable {
     }
 
     private Event.Read executeRead(String sql, List<Probe> probes, boolean isFinal) {
+        return executeRead(sql, probes, isFinal, false);
+    }
+
+    private Event.Read executeRead(String sql, List<Probe> probes, boolean isFinal, boolean isPrepared) {
         long startMillis = history.getElapsedMillis();
         long version = -1;
         String error = null;
         Map<RowGroup, BitSet> idsByValues = new LinkedHashMap<>();
         List<RowGroup> groups = new ArrayList<>();
-        try (Statement statement = Objects.requireNonNull(connection).createStatement();
-                ResultSet rows = statement.executeQuery(sql)) {
+        try (PreparedStatement statement = Objects.requireNonNull(connection).prepareStatement(sql)) {
+            statement.unwrap(PGStatement.class).setPrepareThreshold(isPrepared ? 1 : 0);
+            ResultSet rows = statement.executeQuery();
             while (rows.next()) {
                 if (rows.getString(1).equals(Probe.VERSION_LABEL)) {
                     version = rows.getLong(3);

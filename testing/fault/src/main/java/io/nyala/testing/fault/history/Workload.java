@@ -24,6 +24,7 @@ final class Workload {
     private static final int OPERATIONS_PER_CONNECTION = 10;
     private static final int MAX_PAST_VERSION_COUNT = 300;
     private static final int LOAD_REPETITION_COUNT = 3;
+    private static final int PREPARED_REPETITION_COUNT = 4;
     private static final Executor THREAD_PER_TASK =
             task -> Thread.ofPlatform().daemon().start(task);
 
@@ -90,6 +91,7 @@ final class Workload {
         startWriter(WriteKind.COPY, 2000);
         startWriter(WriteKind.TEMPORARY_APPEND, 1000);
         startWriter(WriteKind.UNDROP, 1000);
+        startClient(DEFAULT_ATTEMPT_COUNT, 600, Workload::runPreparedReads);
     }
 
     void stopClients() {
@@ -139,6 +141,13 @@ final class Workload {
                 client.runRead(probes, false);
             }
         });
+    }
+
+    private static void runPreparedReads(Client client, SplittableRandom random) {
+        Probe probe = ALL_PROBES.get(random.nextInt(ALL_PROBES.size()));
+        for (int count = 0; count < PREPARED_REPETITION_COUNT && client.isConnected(); count++) {
+            client.runPreparedRead(probe);
+        }
     }
 
     private void runRandomRead(Client client, SplittableRandom random) {
