@@ -66,6 +66,15 @@ class RunQueueTest {
     }
 
     @Test
+    void aLargeQueryOvertakesLongOnesButDoesNotStarveThem() {
+        addQueries(5, new Query(1, false, RunQueue.SHORT_LANE_CPU_NANOS));
+        Query large = startLargeQuery(1000);
+
+        assertThat(runSlices(RunQueue.LONG_LANE_PERIOD - 1)).containsOnly(large);
+        assertThat(runSlices(1)).doesNotContain(large);
+    }
+
+    @Test
     void aSmallQueryFinishesItsTasksBeforeNewerOnesStart() {
         Query older = new Query(new RunQueue.Priority(1, false, 0, nowNanos), 1_000_000);
         nowNanos += 10_000_000;
