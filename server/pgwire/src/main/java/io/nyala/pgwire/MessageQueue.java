@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageQueue {
     private static final int MAX_QUEUED_BYTES = 512 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
-    private static final Duration READ_AHEAD_DELAY = Duration.ofMillis(100);
+    static final Duration READ_AHEAD_DELAY = Duration.ofMillis(100);
 
     /** Which thread may read the socket. */
     private enum Owner {
@@ -31,17 +31,23 @@ final class MessageQueue {
     }
 
     private final MessageReceiver receiver;
+    private final SharedTimer readAheadTimer;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition consumerCondition = lock.newCondition();
     private final Condition readerCondition = lock.newCondition();
     private final Deque<MessageReceiver.Arrival> arrivals = new ArrayDeque<>();
     private Owner owner = Owner.READER;
     private long queuedBytes;
-    private long directReadCount;
+
+    /** Whether the consumer has read the socket since the last run of readAheadTimer. */
+    private boolean hasRecentRead;
+
     private @Nullable ConnectionException failure;
     private volatile long requestNanos;
 
-    MessageQueue(MessageReceiver receiver) {
+    /** @param readAheadTimer has the interval READ_AHEAD_DELAY */
+    MessageQueue(MessageReceiver receiver, SharedTimer readAheadTimer) {
+        this.readAheadTimer = readAheadTimer;
         this.receiver = receiver;
     }
 
@@ -155,7 +161,7 @@ final class MessageQueue {
         }
         runLocked(() -> {
             owner = Owner.NOBODY;
-            directReadCount++;
+            hasRecentRead = true;
         });
         return message;
     }
@@ -178,12 +184,8 @@ final class MessageQueue {
     private void awaitReaderTurn() {
         lock.lock();
         try {
-            while (failure == null && (owner == Owner.NOBODY || owner == Owner.CONSUMER)) {
-                long readCount = directReadCount;
-                boolean hasTimedOut = readerCondition.awaitNanos(READ_AHEAD_DELAY.toNanos()) <= 0;
-                if (hasTimedOut && owner == Owner.NOBODY && readCount == directReadCount) {
-                    owner = Owner.READER;
-                }
+            if (!isReaderOwner()) {
+                awaitOwnership();
             }
             while (failure == null && queuedBytes > MAX_QUEUED_BYTES) {
                 readerCondition.await();
@@ -196,6 +198,32 @@ final class MessageQueue {
         } finally {
             lock.unlock();
         }
+    }
+
+    private boolean isReaderOwner() {
+        return owner == Owner.READER || owner == Owner.READER_UNTIL_MESSAGE;
+    }
+
+    private void awaitOwnership() throws InterruptedException {
+        Runnable check = () -> runLocked(this::checkConsumer);
+        hasRecentRead = true;
+        readAheadTimer.addTask(check);
+        try {
+            while (failure == null && !isReaderOwner()) {
+                readerCondition.await();
+            }
+        } finally {
+            readAheadTimer.removeTask(check);
+        }
+    }
+
+    /** Passes the socket to the reader if the consumer has not read it for a whole interval. */
+    private void checkConsumer() {
+        if (owner == Owner.NOBODY && !hasRecentRead) {
+            owner = Owner.READER;
+            readerCondition.signal();
+        }
+        hasRecentRead = false;
     }
 
     private void runLocked(Runnable action) {

@@ -33,6 +33,7 @@ final class PgConnection {
     private final ConnectionRegistry.BackendKey key;
     private final Executor requestExecutor;
     private final MessageMemory messageMemory;
+    private final SharedTimer readAheadTimer;
     private volatile @Nullable MessageQueue queue;
     private volatile @Nullable ClientSession session;
     private volatile boolean isShutdownRequested;
@@ -43,7 +44,9 @@ final class PgConnection {
             SessionProvider sessionProvider,
             ConnectionRegistry registry,
             Executor requestExecutor,
+            SharedTimer readAheadTimer,
             MessageMemory messageMemory) {
+        this.readAheadTimer = readAheadTimer;
         this.messageMemory = messageMemory;
         this.requestExecutor = requestExecutor;
         this.plainSocket = plainSocket;
@@ -74,7 +77,7 @@ final class PgConnection {
                 if (login.isPresent()) {
                     runSession(
                             login.get(),
-                            new MessageQueue(new MessageReceiver(request.socket(), messageMemory)),
+                            new MessageQueue(new MessageReceiver(request.socket(), messageMemory), readAheadTimer),
                             writer);
                 }
             } catch (RuntimeException e) {

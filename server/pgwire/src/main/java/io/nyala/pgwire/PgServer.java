@@ -29,6 +29,8 @@ public final class PgServer implements AutoCloseable {
     private final MemoryQuota messageQuota;
 
     /** Its threads end when idle, so it needs no shutdown. */
+    private final SharedTimer readAheadTimer = new SharedTimer(MessageQueue.READ_AHEAD_DELAY);
+
     private final Executor requestExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("pgwire-request-", 0).factory());
 
@@ -97,6 +99,7 @@ public final class PgServer implements AutoCloseable {
                         sessionProvider,
                         registry,
                         requestExecutor,
+                        readAheadTimer,
                         new MessageMemory(messageQuota));
                 Thread.ofVirtual().name("pgwire-session").start(connection::serveClient);
             } catch (IOException e) {
