@@ -130,7 +130,9 @@ public final class AdmissionController {
             if (!isWithinRoleLimit(slot)) {
                 slot.startNanos = nowNanos;
             } else if (hasCapacity || !slot.isShort) {
-                next = next == null || getRunningCount(slot) < getRunningCount(next) ? slot : next;
+                next = next == null || (slot.roleId != next.roleId && getRunningCount(slot) < getRunningCount(next))
+                        ? slot
+                        : next;
             } else if (nowNanos - slot.startNanos > MAX_QUEUE_TIME.toNanos()) {
                 iterator.remove();
                 slot.grantFuture.completeExceptionally(
@@ -141,7 +143,7 @@ public final class AdmissionController {
     }
 
     private boolean isWithinRoleLimit(Slot slot) {
-        return getRunningCount(slot) < slot.roleLimit;
+        return slot.roleLimit == Long.MAX_VALUE || getRunningCount(slot) < slot.roleLimit;
     }
 
     private int getRunningCount(Slot slot) {

@@ -30,6 +30,7 @@ import java.util.function.IntUnaryOperator;
  */
 final class AdmittedQuery {
     private static final long QUEUE_POLL_NANOS = 20_000_000;
+    private static final long MAX_QUEUE_POLL_NANOS = 200_000_000;
     private static final long PERMIT_POLL_NANOS = 1_000_000_000;
     /** Short queries need no permit, so they can displace an exclusive one until they have been restarted themselves. */
     private static final int MAX_RESTART_COUNT = 5;
@@ -68,7 +69,10 @@ final class AdmittedQuery {
                 !cost.isLarge() ? Admission.NONE : isRestartable ? Admission.OPTIMISTIC : Admission.RESERVED;
         try (AdmissionController.Slot slot = services.admission()
                 .requestSlot(role.id(), RoleLimit.CONCURRENT_QUERIES.getValue(role), admission == Admission.NONE)) {
-            awaitGrant(slot.getGrantFuture(), QUEUE_POLL_NANOS);
+            // Any waiter's poll admits the others, so each polls less often in a long queue.
+            awaitGrant(
+                    slot.getGrantFuture(),
+                    Math.min(QUEUE_POLL_NANOS * (1 + services.queuedCount().get()), MAX_QUEUE_POLL_NANOS));
             for (int restartCount = 0; ; restartCount++) {
                 try {
                     return runAttempts(request.withResources(cost.createRequest(role, admission, isRestartable)));

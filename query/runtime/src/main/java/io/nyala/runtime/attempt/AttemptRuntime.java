@@ -90,6 +90,10 @@ public final class AttemptRuntime {
         return connection;
     }
 
+    double getAttemptsPerProcessor() {
+        return (double) attempts.size() / processorCount;
+    }
+
     /** Routes the reports of attemptId to attempt until the result is closed. */
     Registration registerAttempt(long attemptId, Attempt attempt) {
         attempts.put(attemptId, attempt);

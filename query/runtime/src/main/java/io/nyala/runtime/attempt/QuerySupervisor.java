@@ -35,6 +35,9 @@ public final class QuerySupervisor implements AutoCloseable {
 
     private static final long MIN_TICK_NANOS = 5_000_000;
     private static final long MAX_TICK_NANOS = 40_000_000;
+
+    /** The least mean interval between the ticks of all queries on one processor. Ticks would otherwise prolong a backlog. */
+    private static final double SHARED_TICK_NANOS = 5e6;
     /** Workers that fail together, such as a rack, are not found at the same moment, and each would cost an attempt. */
     private static final long REPEATED_FAILURE_DELAY_NANOS = 1_000_000_000;
 
@@ -63,6 +66,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private long lastSilenceNanos;
     private long lastStartNanos;
     private long lastPollNanos;
+    private long minTickNanos = MIN_TICK_NANOS;
 
     public QuerySupervisor(AttemptRuntime runtime, QueryEnvironment environment, QueryRequest request) {
         this.runtime = runtime;
@@ -100,6 +104,8 @@ public final class QuerySupervisor implements AutoCloseable {
             attempts.forEach(attempt -> attempt.recordPause(pausedNanos));
         }
         lastPollNanos = nowNanos;
+        minTickNanos = Math.clamp(
+                (long) (SHARED_TICK_NANOS * runtime.getAttemptsPerProcessor()), MIN_TICK_NANOS, MAX_TICK_NANOS);
         if (pendingRetry != null && nowNanos - pendingRetry.dueNanos() >= 0) {
             NyalaException cause = pendingRetry.cause();
             pendingRetry = null;
@@ -129,7 +135,7 @@ public final class QuerySupervisor implements AutoCloseable {
             return MAX_TICK_NANOS;
         }
         long ageNanos = lastPollNanos - lastStartNanos;
-        return Math.clamp(Math.max(FIRST_TICK_NANOS - ageNanos, ageNanos / 16), MIN_TICK_NANOS, MAX_TICK_NANOS);
+        return Math.clamp(Math.max(FIRST_TICK_NANOS - ageNanos, ageNanos / 16), minTickNanos, MAX_TICK_NANOS);
     }
 
     public int getAttemptCount() {
