@@ -6,9 +6,9 @@ import io.nyala.parquet.read.PageReader.DataPage;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +110,8 @@ final class NullMerger {
     private FlatVector getNullableDictionary(FlatVector dictionary) {
         if (nullableDictionary == null || plainDictionary != dictionary) {
             int size = dictionary.size();
-            int[] entries = new int[size + 1];
-            Arrays.setAll(entries, index -> Math.min(index, size - 1));
+            int[] entries = RowRanges.getRange(0, size + 1);
+            entries[size] = size - 1;
             boolean[] nulls = new boolean[size + 1];
             nulls[size] = true;
             plainDictionary = dictionary;

@@ -85,6 +85,35 @@ public final class KeyBitmap {
         return (int) (Math.min(value - minimum + Long.MIN_VALUE, size + Long.MIN_VALUE) - Long.MIN_VALUE);
     }
 
+    /**
+     * Writes the rows below rowCount whose value is in the set to selectedRows, and returns their count. Returns -1 unless key
+     * has no NULL and its range maps to consecutive bits, so that no row needs getOffset.
+     */
+    public int trySelectRows(LongVector key, int rowCount, int[] selectedRows) {
+        if (key.nulls() != null
+                || rowCount == 0
+                || getOffset(key.values()[0]) == size
+                || getOffset(key.values()[rowCount - 1]) == size) {
+            return -1;
+        }
+        LongRange range = LongRange.of(key, rowCount);
+        int firstOffset = getOffset(range.minimum());
+        int lastOffset = getOffset(range.maximum());
+        if (lastOffset == size || lastOffset - firstOffset + 1 != range.getSize()) {
+            return -1;
+        }
+        long[] values = key.values();
+        long[] bits = words;
+        long base = range.minimum() - firstOffset;
+        int selectedCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int offset = (int) (values[row] - base);
+            selectedRows[selectedCount] = row;
+            selectedCount += (int) (bits[offset >>> 6] >>> offset) & 1;
+        }
+        return selectedCount;
+    }
+
     public int getSize() {
         return size;
     }

@@ -1,0 +1,56 @@
+package io.nyala.execution.filter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.execution.hash.LongRange;
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BitmapFilterTest {
+    private static final int CLUSTER_SIZE = 10_000;
+    private static final int PROBE_ROW_COUNT = 50;
+
+    /** The keys form three clusters, and a batch of probes lies inside one, at its edge, or in several. */
+    @ParameterizedTest
+    @CsvSource({"0, 10000", "-5000, 1000000", "-9223372036854775808, 1000000", "9223372036852765807, 1000000"})
+    void selectsExactlyTheKeys(long minimum, long clusterDistance) {
+        SplittableRandom random = new SplittableRandom(1);
+        long[] keys = random.longs(3000, 0, CLUSTER_SIZE)
+                .map(offset -> minimum + offset % 3 * clusterDistance + offset)
+                .toArray();
+        LongVector keyVector = new LongVector(keys, null, keys.length);
+        LongRange range = LongRange.of(keyVector, keys.length);
+        KeyBitmap bitmap = KeyBitmap.allocateBitmap(
+                keyVector,
+                keys.length,
+                range,
+                new MemoryPool(1 << 24)
+                        .createSharedReservation("bitmap", () -> CompletableFuture.completedFuture(null)));
+        bitmap.addValues(keyVector, 0, keys.length, false);
+        LongSet keySet = new LongOpenHashSet(keys);
+        for (long center : keys) {
+            long radius = 1L << random.nextInt(22);
+            long[] probes = random.longs(PROBE_ROW_COUNT, -radius, radius)
+                    .map(offset -> center + offset)
+                    .toArray();
+            probes[0] = center;
+            probes[PROBE_ROW_COUNT - 1] = random.nextBoolean() ? center : keys[random.nextInt(keys.length)];
+            int[] rows = RowRanges.getRange(0, PROBE_ROW_COUNT);
+            int selectedCount = new BitmapFilter(bitmap, range)
+                    .filterRows(new LongVector(probes, null, PROBE_ROW_COUNT), rows, PROBE_ROW_COUNT, rows);
+            assertThat(Arrays.copyOf(rows, selectedCount))
+                    .isEqualTo(IntStream.range(0, PROBE_ROW_COUNT)
+                            .filter(row -> keySet.contains(probes[row]))
+                            .toArray());
+        }
+    }
+}
