@@ -103,14 +103,17 @@ public final class Pipeline {
         });
     }
 
-    /** Starts instances until there are as many as the source can use; that number may grow as it is read. */
+    /**
+     * Starts instances until there are as many as the source can use; that number may grow as it is read. During a backlog it
+     * starts only the first, since others would add buffers and partial aggregates but get no thread.
+     */
     void addInstances(SinkFactory sink, NodeStatistics sinkStatistics) {
         synchronized (this) {
             if (startedInstanceCount >= group.getThreadCount()) {
                 return;
             }
         }
-        int targetCount = instanceCounts.chooseCount(source, group.getThreadCount());
+        int targetCount = instanceCounts.chooseCount(source, group.hasBacklog() ? 1 : group.getThreadCount());
         int firstIndex;
         synchronized (this) {
             firstIndex = startedInstanceCount;

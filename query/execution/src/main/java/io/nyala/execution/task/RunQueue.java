@@ -95,6 +95,11 @@ final class RunQueue<T> {
         return next.entries.remove().query();
     }
 
+    /** Returns the number of queries outside the long lane. */
+    int getForegroundQueryCount() {
+        return shortLane.size() + batchLane.size();
+    }
+
     /** Charges a finished time slice to roleId, if that role is using the long lane. */
     void recordSlice(int roleId, long sliceNanos) {
         RoleShare<T> share = longQueryCount == 0 ? null : sharesByRoleId.get(roleId);

@@ -58,6 +58,11 @@ public final class TaskGroup {
         return queue.getThreadCount();
     }
 
+    /** Whether other queries can keep every thread busy. */
+    public boolean hasBacklog() {
+        return queue.hasBacklog();
+    }
+
     public CompletableFuture<Void> getTerminationFuture() {
         return terminationFuture;
     }

@@ -38,6 +38,9 @@ public final class TaskScheduler implements AutoCloseable {
     @GuardedBy("lock")
     private boolean isClosed;
 
+    /** Whether the waiting queries outside the long lane outnumbered the threads, when a thread last took a task. */
+    private volatile boolean hasBacklog;
+
     /** The runnable tasks and the time accounts of one query. The scheduler's lock guards the fields. */
     public final class QueryQueue {
         private final Deque<Task> tasks = new ArrayDeque<>();
@@ -72,6 +75,10 @@ public final class TaskScheduler implements AutoCloseable {
 
         int getThreadCount() {
             return threadCount;
+        }
+
+        boolean hasBacklog() {
+            return hasBacklog;
         }
 
         void submitTask(Task task) {
@@ -159,13 +166,15 @@ public final class TaskScheduler implements AutoCloseable {
 
     private void runTasks(PoolThread thread) {
         Task task = exchangeTask(thread, null, false);
+        // Reading the processor time is a system call, so the end of one slice is the start of the next.
+        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         while (task != null || thread.isIdle || !tryExit()) {
             boolean isRunnable = false;
             if (task != null) {
                 long startNanos = System.nanoTime();
-                long startCpuNanos = THREADS.getCurrentThreadCpuTime();
                 isRunnable = task.runTimeSlice(startNanos + TIME_SLICE_NANOS);
                 long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+                startCpuNanos += cpuNanos;
                 task.getQueue().cpuNanos.addAndGet(cpuNanos);
                 thread.lastSliceNanos = cpuNanos;
                 // The rest of the slice went to other threads, to collections or to the host of a virtual machine.
@@ -203,6 +212,7 @@ public final class TaskScheduler implements AutoCloseable {
                 }
             }
             QueryQueue queue = runnableQueries.pollQuery();
+            hasBacklog = runnableQueries.getForegroundQueryCount() > threadCount;
             if (queue == null) {
                 if (!isClosed) {
                     thread.isIdle = true;
