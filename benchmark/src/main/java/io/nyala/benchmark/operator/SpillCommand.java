@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         description = "Times operators whose state exceeds the cluster's query memory, beside DuckDB.")
 public final class SpillCommand implements Callable<Integer> {
+    private static final int DUCKDB_TIMEOUT_FACTOR = 3;
+
     @Option(names = "--dir", required = true, description = "Holds the cluster, its data and the spill files")
     private Path directory = Path.of("");
 
@@ -47,9 +50,9 @@ public final class SpillCommand implements Callable<Integer> {
     private List<SpillCase> cases = List.of(SpillCase.values());
 
     private record Measurement(QueryAnswer answer, double seconds) {
-        static Measurement runQuery(Connection connection, String sql) throws SQLException {
+        static Measurement runQuery(Statement statement, String sql) throws SQLException {
             long startNanos = System.nanoTime();
-            QueryAnswer answer = QueryAnswer.fetchAnswer(connection, sql);
+            QueryAnswer answer = QueryAnswer.fetchAnswer(statement, sql);
             return new Measurement(answer, (System.nanoTime() - startNanos) / 1e9);
         }
     }
@@ -64,6 +67,7 @@ public final class SpillCommand implements Callable<Integer> {
         try (BenchmarkCluster cluster = BenchmarkCluster.startCluster(directory, workerCount, arguments);
                 Connection nyala = BenchmarkCluster.openConnection(
                         cluster.listWorkers().getFirst().sqlUrl());
+                Statement nyalaStatement = nyala.createStatement();
                 Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckDb.createStatement()) {
             new ComparisonData(rowCount, cluster.listWorkers().getFirst().importDirectory())
@@ -74,7 +78,7 @@ public final class SpillCommand implements Callable<Integer> {
                     "| %,d rows | Nyala, s | Spilled, MB | DuckDB, s | Ratio |%n|---|--:|--:|--:|--:|%n", rowCount);
             for (SpillCase spillCase : cases) {
                 String sql = spillCase.formatQuery(rowCount);
-                Measurement measurement = Measurement.runQuery(nyala, sql);
+                Measurement measurement = Measurement.runQuery(nyalaStatement, sql);
                 System.out.printf(
                         "| %s | %.1f | %.0f | ", spillCase, measurement.seconds(), fetchSpilledBytes(nyala) / 1e6);
                 if (!skipsDuckDb
@@ -94,22 +98,28 @@ public final class SpillCommand implements Callable<Integer> {
         return (Double) QueryAnswer.fetchAnswer(nyala, sql).rows().getFirst().getFirst();
     }
 
-    /** Prints DuckDB's cells. If it runs out of memory, the answer comes from a run without the limit. */
+    /** Prints DuckDB's cells. If it runs out of memory or time, the answer comes from a run without the limits. */
     private QueryAnswer runDuckDb(Connection duckDb, String sql, double nyalaSeconds) throws SQLException {
+        int timeoutSeconds = (int) Math.ceil(DUCKDB_TIMEOUT_FACTOR * nyalaSeconds);
         try (Statement statement = duckDb.createStatement()) {
             statement.execute("SET memory_limit = '%dMiB'".formatted(workerCount * heapMebibytes));
-            try {
-                Measurement measurement = Measurement.runQuery(duckDb, sql);
-                System.out.printf("%.1f | %.2f |", measurement.seconds(), nyalaSeconds / measurement.seconds());
-                return measurement.answer();
-            } catch (SQLException e) {
-                if (!String.valueOf(e.getMessage()).contains("Out of Memory")) {
-                    throw e;
-                }
+            statement.setQueryTimeout(timeoutSeconds);
+            Measurement measurement = Measurement.runQuery(statement, sql);
+            System.out.printf("%.1f | %.2f |", measurement.seconds(), nyalaSeconds / measurement.seconds());
+            return measurement.answer();
+        } catch (SQLException e) {
+            String message = String.valueOf(e.getMessage());
+            if (message.contains("Out of Memory")) {
                 System.out.print("out of memory | |");
-                statement.execute("SET memory_limit = '100TB'");
-                return QueryAnswer.fetchAnswer(duckDb, sql);
+            } else if (e instanceof SQLTimeoutException || message.contains("INTERRUPT")) {
+                System.out.printf("over %d | under %.2f |", timeoutSeconds, nyalaSeconds / timeoutSeconds);
+            } else {
+                throw e;
             }
+        }
+        try (Statement statement = duckDb.createStatement()) {
+            statement.execute("SET memory_limit = '100TB'");
+            return QueryAnswer.fetchAnswer(statement, sql);
         }
     }
 }

@@ -11,9 +11,14 @@ import java.util.Objects;
 /** The rows of a query, with every number as a Double and every other non-NULL value as a String. */
 public record QueryAnswer(List<List<Object>> rows) {
     public static QueryAnswer fetchAnswer(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return fetchAnswer(statement, sql);
+        }
+    }
+
+    public static QueryAnswer fetchAnswer(Statement statement, String sql) throws SQLException {
         List<List<Object>> rows = new ArrayList<>();
-        try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(sql)) {
+        try (ResultSet result = statement.executeQuery(sql)) {
             int columnCount = result.getMetaData().getColumnCount();
             while (result.next()) {
                 List<Object> row = new ArrayList<>(columnCount);

@@ -7,6 +7,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Pools that cost an idle node no threads. */
 public final class ThreadPools {
+    /**
+     * For decoding and encoding loaded rows, which has no time slices and so must yield to queries. Those already use
+     * Thread.MIN_PRIORITY, which is nice 4, so bin/jvm.options maps this otherwise unused priority to nice 10.
+     */
+    public static final int LOAD_PRIORITY = 2;
+
     private static final long IDLE_TIMEOUT_SECONDS = 10;
 
     private ThreadPools() {}

@@ -41,10 +41,15 @@ public final class Failures {
                 .setWorkerName(workerName)
                 .setSqlState(cause.getSqlState().getCode())
                 .setMessage(cause.getMessage())
-                .setIsMemoryContention(cause instanceof MemoryContentionException)
+                .setIsMemoryContention(isMemoryContention(cause))
                 .setAfterSilence(isCausedBySilence(cause))
                 .setHint(Objects.requireNonNullElse(cause.getHint(), ""))
                 .build();
+    }
+
+    /** The temporary copies of long values are not charged, so those of concurrent queries can fill a small heap. */
+    private static boolean isMemoryContention(NyalaException error) {
+        return error instanceof MemoryContentionException || error.getCause() instanceof OutOfMemoryError;
     }
 
     private static boolean isCausedBySilence(Throwable error) {

@@ -61,7 +61,7 @@ public final class StorageService implements FileStore, AutoCloseable {
             Thread.ofVirtual().name("storage-io-", 0).factory());
     /** Platform threads, because computation on a virtual thread would keep other tasks off its carrier. */
     private final ExecutorService fileExecutor = ThreadPools.createOnDemandPool(
-            "storage-file", Runtime.getRuntime().availableProcessors(), Thread.MIN_PRIORITY);
+            "storage-file", Runtime.getRuntime().availableProcessors(), ThreadPools.LOAD_PRIORITY);
 
     private final SuspectReplicas suspects = new SuspectReplicas();
     private final List<Registration> registrations = new ArrayList<>();

@@ -7,7 +7,8 @@ import java.util.concurrent.Executor;
 final class DecoderPool {
     static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
 
-    static final Executor EXECUTOR = ThreadPools.createOnDemandPool("copy-decoder", THREAD_COUNT, Thread.MIN_PRIORITY);
+    static final Executor EXECUTOR =
+            ThreadPools.createOnDemandPool("copy-decoder", THREAD_COUNT, ThreadPools.LOAD_PRIORITY);
 
     private DecoderPool() {}
 }

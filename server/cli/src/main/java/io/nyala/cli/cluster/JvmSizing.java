@@ -114,6 +114,11 @@ record JvmSizing(int processorCount, long memoryBytes) {
                 "-XX:ThreadPriorityPolicy=1",
                 "-XX:CompilerThreadPriority=0",
                 "-XX:-PrintWarnings"));
+        if (heapBytes <= MAX_HEAP_BYTES / 2) {
+            // With regions of 1 MiB, every array of 512 KiB could start a marking cycle. Larger heaps have large
+            // regions.
+            options.add("-XX:G1HeapRegionSize=8m");
+        }
         if (heapBytes > MAX_SMALL_HEAP_BYTES) {
             options.add("-XX:MaxGCPauseMillis=50");
             if (heapBytes <= MAX_RETAINED_HEAP_BYTES) {
@@ -122,8 +127,7 @@ record JvmSizing(int processorCount, long memoryBytes) {
         } else {
             options.addAll(List.of(
                     "-XX:MaxGCPauseMillis=20",
-                    // With regions of 1 MiB, every array of 512 KiB could start a marking cycle.
-                    "-XX:G1HeapRegionSize=8m",
+
                     // Unloading adds 15 to 60 ms to each cycle's pause, and no class becomes unreachable.
                     "-XX:-ClassUnloadingWithConcurrentMark",
                     "-XX:MetaspaceSize=256m"));
