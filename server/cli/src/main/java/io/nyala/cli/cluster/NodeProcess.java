@@ -82,8 +82,10 @@ public final class NodeProcess {
         command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         Optional.ofNullable(System.getProperty(OPTIONS_FILE_PROPERTY)).ifPresent(file -> command.add("@" + file));
+        // By default a method that was not hot in the training run is not profiled before its 50,000th call.
         Optional.ofNullable(System.getProperty(AOT_CACHE_PROPERTY))
-                .ifPresent(file -> command.add("-XX:AOTCache=" + file));
+                .ifPresent(file -> command.addAll(List.of(
+                        "-XX:AOTCache=" + file, "-XX:+UnlockDiagnosticVMOptions", "-XX:Tier2ProfileDelayFactor=5")));
         command.add("@" + optionsFile);
         // bin/build keeps a build directory while a command line names it.
         command.add("-Dnyala.build=" + System.getProperty("nyala.build", ""));
