@@ -23,7 +23,11 @@ cache. The machine's speed varied by 30% between runs, so only the rows of one r
 | 3 | The same, `TypeProfileLevel=0`, `MinInlineFrequencyRatio=0.05` | 25 | 7.1 |
 
 In a run of 45,000 queries, `FreqInlineSize=100` reached its final 5.5 ms after 12,500, and the defaults after 42,500.
-`FreqInlineSize=50` stayed at 6.3 ms, and `Tier2ProfileDelayFactor=1` changed nothing.
+`FreqInlineSize=50` stayed at 6.3 ms, and `Tier2ProfileDelayFactor=1` was within that run's noise.
+
+With the new limits, the AOT cache left queries 12,501 to 22,500 at 5.3 ms against 4.6 ms without it. The JVM does not profile a method that
+was not hot in training before its 50,000th call. `Tier2ProfileDelayFactor=5` gave 4.7 ms in that run, and the launcher sets it.
+`nyala worker` has lower thresholds already.
 
 **Choice.** By default a call site is hot, and may inline 325 bytes, if it runs once in four calls of its method. With a ratio of 8 only a
 call in a loop is hot, so loops over rows keep that limit and all other code has 100 bytes. A method that is called per row should

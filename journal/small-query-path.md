@@ -45,9 +45,40 @@ thresholds alone had made planning slower.
 attempts. `SCHED_IDLE` gains a little more, but on a busy machine it would starve a compiler that holds a lock of the JVM. No C2
 would halve the speed of large queries. An unprivileged process cannot raise a priority again, so the policy cannot follow the load.
 
+## Less work in the planner
+
+Four one-worker clusters ran at once, two of each build, with one freight query every 60 ms from their start.
+
+| Change | Effect |
+|---|---|
+| Thirteen rules run only on plans with a matching operator; traversals build no list for one input; `DataType` and `Literal` have written `equals` methods; eager aggregation skips plans below 5 ms | Median planning of queries 241 to 300 fell from 1.99 and 1.93 ms to 1.83 and 1.71 ms |
+| A manifest's reader gets only its header. Protocol Buffers copies a direct buffer whole, so the first query after each commit copied every manifest of its table | That was a fifth of the pruning time in a fleet profile |
+| `Tier0ProfileDelayFactor` of 1 or 0.2, or `AOTCompileEagerly` | None. Not kept |
+
+The guess for the first row had been 25%. Interface dispatch has 11% of the cold profile, and creating lambdas in C1's code, which calls
+into the JVM, 5%. No method of the planner has more than 1%.
+
+## Prepared queries
+
+| Option | Verdict |
+|---|---|
+| A generic plan with parameters | Not built. Values decide pruning, estimates and join order |
+| A plan per text, values and metadata version | Not built. It is stale after each commit of any table, and would need its own checks of privileges, views and the search path |
+| **Analyze each time, and look up the optimizer's result by its inputs** | Median planning of 20 freight queries: 0.87, 0.80 and 0.76 ms by `EXECUTE`, against 1.83, 1.42 and 1.26 ms as text |
+
+The optimizer reads only the analyzer's plan and its `PlanningContext`, so that record gives the cases. `PreparedPlanTest` has those that can change an answer.
+
+| Input | Treatment |
+|---|---|
+| Names, views, search path, temporary tables, privileges, parameters | Resolved by analysis, whose plan is in the key |
+| The snapshot | Read only for the scanned tables, whose immutable versions are in the key |
+| Time zone, disabled rules, worker count, memory limit | In the key |
+| The clock and functions of the session, which are folded into literals; volatile functions | Not stored |
+| Key queries, which keep the statement's context | Not stored |
+
+An execution with new values, or on a changed table, is planned in full. Statements that are not prepared bypass the lookup.
+
 ## Not built
 
-- A cache of plans. Literals decide pruning, estimates and join order, and the workload's are fresh each time. A plan for equal
-  literals is stale after 0.4 s, the time between commits.
 - Polling three witnesses instead of five. It would save about 1 ms of the coordinator's core, but a lookup already waits for the
   fence, and would then wait for the slowest of three instead of the third of five.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One worker's cached results and partial aggregates. A key is a digest of everything that its value depends on, so no
  * entry is ever invalidated. The entries are a revocable part of the memory pool. Thread-safe.
  *
- * <p>Every query inserts entries, and few are read, so this is a plain LRU map. See journal/query-cache.md.
+ * <p>Most entries are never read, so this is a plain LRU map. See journal/query-cache.md.
  */
 public final class QueryCache {
     private static final int POOL_SHARE_DIVISOR = 8;
