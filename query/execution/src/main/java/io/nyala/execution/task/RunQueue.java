@@ -73,7 +73,8 @@ final class RunQueue<T> {
 
     @Nullable
     T pollQuery() {
-        if (longQueryCount == 0 || (!shortLane.isEmpty() && ++overtakingCount < LONG_LANE_PERIOD)) {
+        boolean hasEarlierLane = !shortLane.isEmpty() || !batchLane.isEmpty();
+        if (longQueryCount == 0 || (hasEarlierLane && ++overtakingCount < LONG_LANE_PERIOD)) {
             boolean isBatchTurn =
                     !batchLane.isEmpty() && (shortLane.isEmpty() || ++batchOvertakingCount >= BATCH_LANE_PERIOD);
             batchOvertakingCount = isBatchTurn ? 0 : batchOvertakingCount;
