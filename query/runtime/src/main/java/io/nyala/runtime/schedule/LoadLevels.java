@@ -23,6 +23,9 @@ public final class LoadLevels {
     /** Short queries overtake long ones, so any number of long ones overloads a worker but does not congest it. */
     public static final int MAX_OF_LONG_QUERIES = 200;
 
+    /** Like HALF_SPEED, in a large cluster, where LoadTrends accounts for lasting differences. */
+    public static final double BACKLOG = 200;
+
     /** The load at which arrivals outrun a worker, so that its queue only grows. */
     public static final int CONGESTED = 600;
 

@@ -35,8 +35,6 @@ final class ReplicaChooser {
     private static final double JITTER_PER_LOAD = 0.05;
     /** Each further stream of a shuffle costs its sender and its receiver this share of a start message and a report. */
     private static final double STREAM_OPENING_SHARE = 0.25;
-    /** Like LoadLevels.HALF_SPEED, in a large cluster, where LoadTrends accounts for lasting differences. */
-    private static final double BACKLOG_LOAD = 200;
 
     /** From this many workers on, their measured speeds differ, and one query's work is a small part of any load. */
     static final int LARGE_CLUSTER_WORKER_COUNT = 16;
@@ -251,7 +249,7 @@ final class ReplicaChooser {
     /** Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike. */
     private double estimateLoadSlowdown(WorkerInfo worker) {
         double slowdown = isLargeCluster
-                ? input.history().loadTrends().getSlowdown(worker.name()) * (1 + worker.load() / BACKLOG_LOAD)
+                ? input.history().loadTrends().getSlowdown(worker.name()) * (1 + worker.load() / LoadLevels.BACKLOG)
                 : 1 + worker.load() / LoadLevels.HALF_SPEED;
         return Math.min(slowdown, MAX_LOAD_PENALTY)
                 * (1 + jitter * input.random().nextDouble());
