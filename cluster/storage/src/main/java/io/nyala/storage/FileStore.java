@@ -64,4 +64,9 @@ public interface FileStore {
 
     /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
     Executor getFileExecutor();
+
+    /** Like getFileExecutor, for writes of a few rows, which must not queue behind the row groups of loads. */
+    default Executor getShortWriteExecutor() {
+        return getFileExecutor();
+    }
 }

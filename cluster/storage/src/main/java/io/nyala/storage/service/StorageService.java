@@ -60,6 +60,9 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final ExecutorService blockingExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("storage-io-", 0).factory());
     /** Platform threads, because computation on a virtual thread would keep other tasks off its carrier. */
+    private final ExecutorService shortWriteExecutor = ThreadPools.createOnDemandPool(
+            "storage-short-write", Runtime.getRuntime().availableProcessors());
+
     private final ExecutorService fileExecutor = ThreadPools.createOnDemandPool(
             "storage-file", Runtime.getRuntime().availableProcessors(), ThreadPools.LOAD_PRIORITY);
 
@@ -210,6 +213,11 @@ public final class StorageService implements FileStore, AutoCloseable {
         return fileExecutor;
     }
 
+    @Override
+    public Executor getShortWriteExecutor() {
+        return shortWriteExecutor;
+    }
+
     public StorageStatistics getStatistics() {
         return maintenance.getStatistics();
     }
@@ -219,5 +227,6 @@ public final class StorageService implements FileStore, AutoCloseable {
         registrations.forEach(Registration::close);
         blockingExecutor.shutdownNow();
         fileExecutor.shutdownNow();
+        shortWriteExecutor.shutdownNow();
     }
 }

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ public final class TableWriter implements AutoCloseable {
 
     public static final long MIN_MEMORY_BYTES = 8 << 20;
     private static final int MAX_OPEN_FILE_COUNT = 512;
+    private static final long MAX_SHORT_WRITE_BYTES = 1 << 20;
+    private static final int MAX_SHORT_WRITE_PARTITION_COUNT = 16;
     private static final long MAX_ROW_GROUP_BYTES = 64L << 20;
     private static final CompletableFuture<?> WRITABLE = CompletableFuture.completedFuture(null);
 
@@ -96,6 +99,9 @@ public final class TableWriter implements AutoCloseable {
 
     @GuardedBy("this")
     private long encodingBytes;
+
+    @GuardedBy("this")
+    private long submittedBytes;
 
     @GuardedBy("this")
     private @Nullable Partition currentPartition;
@@ -265,16 +271,18 @@ public final class TableWriter implements AutoCloseable {
             finishTask(byteCount);
         };
         partition.queuedTaskCount++;
+        submittedBytes += byteCount;
+        Executor executor =
+                submittedBytes <= MAX_SHORT_WRITE_BYTES && partitions.size() <= MAX_SHORT_WRITE_PARTITION_COUNT
+                        ? store.getShortWriteExecutor()
+                        : store.getFileExecutor();
         if (sortOrder == null && (buffer == null || isRowGroupFull(buffer, byteCount))) {
-            store.getFileExecutor().execute(task);
+            executor.execute(task);
         } else {
-            partition.lastTask = partition
-                    .lastTask
-                    .thenRunAsync(task, store.getFileExecutor())
-                    .exceptionally(error -> {
-                        failWrite(error);
-                        return null;
-                    });
+            partition.lastTask = partition.lastTask.thenRunAsync(task, executor).exceptionally(error -> {
+                failWrite(error);
+                return null;
+            });
         }
     }
 
