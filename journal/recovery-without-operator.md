@@ -16,7 +16,9 @@ To Raft, one foreign and two empty disks are the foreign cluster after the loss 
 | **Also follow it if most of its own witnesses are empty** | Chosen. A restarted replica has not applied its log, so it keeps their names in a small file |
 
 Reading the code for this found a third route: an empty worker copied the metadata of any peer while the catalog was down, also of
-a foreign one. It now copies only from a peer that has caught up, which a foreign worker cannot do.
+a foreign one. It now copies only from a peer that has caught up, which a foreign worker cannot do. The cost: while the cluster
+waits, an empty worker opens no SQL port. `one_lost_disk_loses_sync_commits.py` found that `cluster start-node` then timed out; it now
+returns after 30 s with a warning.
 
 Two foreign replicas are a majority, and remain an operator's problem.
 

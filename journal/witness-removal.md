@@ -16,7 +16,9 @@ is frozen or killed, either: a partition can drop packets, accept connections or
 
 `removed_witness_reads_stale.py` is the frozen run, and asserts that its `DROP TABLE` succeeds. A design that passes it either has the stale
 read of B, or fails reads in A. For example, writes to 2 of 5 and reads from 4 of 5 pass, but stop reads when the catalog
-and two witnesses are down, and a commit would no longer be on a majority of the witnesses.
+and two witnesses are down, and a commit would no longer be on a majority of the witnesses. The script also restarts all catalog replicas
+while the three are frozen. Two restarted replicas and three silent witnesses are a possible set of holders with only two answers, so the recovery rule
+forbids serving at all, and today the script already ends at `node remove`.
 
 ## Options
 
@@ -45,3 +47,7 @@ of a set, as the recovery rule assumes; the old rule broke that too.
 
 The simulation removes one to five isolated witnesses of 2 to 8 workers: sequentially, concurrently, with a replacement between
 removals, and during a replacement. With the old rule planted (`REMOVED_WITNESS_MAY_RUN`), it finds the stale read.
+
+An independent reader then declared all five witnesses of seven workers powered off, and later started them with an old catalog disk while
+the new witnesses were down. They served without an acknowledged write. No old witness has the change of the set, so no rule can see it.
+Refusing the command when no witness remains would block such a cluster for good. The command and the fault budget now name this risk.

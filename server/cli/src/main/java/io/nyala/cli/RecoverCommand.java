@@ -131,8 +131,8 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private static String describeStaleReadRisk(List<String> names) {
-        return ("If %s still run behind a partition, or are started behind one, their clients may read stale data. Start them"
-                        + " again only when they can reach the catalog.")
+        return ("If %s still run behind a partition, or are started behind one, their clients may read stale data. Until they have"
+                        + " caught up, their disks count as old ones and can hide later commits, so start them only while the catalog serves.")
                 .formatted(String.join(", ", names));
     }
 

@@ -34,6 +34,7 @@ public final class ClusterLauncher {
     /** Counted from the last progress of any node, so that it suits any number of nodes. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
+    private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
     private static final int WITNESS_COUNT = 5;
@@ -78,10 +79,12 @@ public final class ClusterLauncher {
         ClusterSpec spec = directory.readSpec();
         List<NodeSpec> nodes = names.stream().map(spec::getNode).toList();
         Map<NodeSpec, Process> processes = startProcesses(spec, nodes);
+        long startNanos = System.nanoTime();
         awaitNodes(
                 nodes,
                 processes,
                 health -> isServing(health)
+                        || (isAwaitingMetadata(health) && System.nanoTime() - startNanos > METADATA_TIMEOUT.toNanos())
                         || isHalted(health)
                         || (health.path("role").asString().equals(NodeRole.CATALOG.getLabel())
                                 && health.has("available_workers")));
@@ -90,6 +93,11 @@ public final class ClusterLauncher {
                     .filter(ClusterLauncher::isHalted)
                     .ifPresent(
                             health -> System.err.println("warning: node " + node.name() + " " + describeHalt(health)));
+            findHealth(node)
+                    .filter(ClusterLauncher::isAwaitingMetadata)
+                    .ifPresent(health -> System.err.println("warning: node %s has no metadata yet: %s"
+                            .formatted(
+                                    node.name(), health.path("waiting_reason").asString())));
         }
     }
 
@@ -229,6 +237,13 @@ public final class ClusterLauncher {
     /** A worker that was removed permanently exits as soon as it learns that, and the cluster starts without it. */
     private static boolean isRemoved(@Nullable Process process) {
         return process != null && !process.isAlive() && process.exitValue() == DaemonMain.REMOVED_EXIT_STATUS;
+    }
+
+    /** An empty worker gets no metadata while the cluster waits for other nodes, which the caller may start next. */
+    private static boolean isAwaitingMetadata(JsonNode health) {
+        return health.path("role").asString().equals(NodeRole.WORKER.getLabel())
+                && !health.path("waiting_for").isEmpty()
+                && health.path("metadata_version").asLong() == 0;
     }
 
     private static boolean isHalted(JsonNode health) {

@@ -16,7 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
@@ -28,6 +30,7 @@ import org.postgresql.util.ServerErrorMessage;
 final class Client implements AutoCloseable {
     private static final AtomicInteger SESSION_COUNT = new AtomicInteger();
     private static final String COMPLETION_UNKNOWN = "40003";
+    private static final int MAX_PAUSE_SECONDS = 8;
 
     private final HistoryFile history;
     private final String schemaName;
@@ -158,7 +161,14 @@ final class Client implements AutoCloseable {
             executeSql("SET sync_mode = " + (isSync ? "on" : "off"));
             executeSql("SET load_label = '%s'".formatted(kind == WriteKind.LOAD ? "load-" + writeId : ""));
             for (String sql : statements.subList(0, statements.size() - 1)) {
-                executeWriteStatement(sql, writeId);
+                if (sql.equals(WriteKind.PAUSE)) {
+                    history.appendEvent(
+                            new Event.Write(createCall(startMillis, null), kind, writeId, isSync, Outcome.PREPARED));
+                    LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(writeId % (MAX_PAUSE_SECONDS + 1)));
+                    startMillis = history.getElapsedMillis();
+                } else {
+                    executeWriteStatement(sql, writeId);
+                }
             }
             outcome = Outcome.UNKNOWN;
             executeWriteStatement(statements.getLast(), writeId);

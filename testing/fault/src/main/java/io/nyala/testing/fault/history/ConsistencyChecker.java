@@ -134,6 +134,7 @@ final class ConsistencyChecker {
         Map<String, BitSet> missingIdsByPromise = new HashMap<>();
         for (Write write : writes) {
             if (write.outcome() != Outcome.FAILED
+                    && write.outcome() != Outcome.PREPARED
                     && write.call().startMillis() <= read.call().endMillis()) {
                 possibleIds.set(write.writeId());
             }

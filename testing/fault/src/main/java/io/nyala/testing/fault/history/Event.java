@@ -49,7 +49,9 @@ sealed interface Event {
     enum Outcome {
         ACKNOWLEDGED,
         FAILED,
-        UNKNOWN
+        UNKNOWN,
+        /** The statements before a pause have succeeded. The write is not visible yet, and gets a further record. */
+        PREPARED
     }
 
     /** A load whose outcome is unknown is repeated under its label, which gives several records with one writeId. */

@@ -89,8 +89,10 @@ final class Workload {
         }
         startWriter(WriteKind.ALTER, 2000);
         startWriter(WriteKind.COPY, 2000);
-        startWriter(WriteKind.TEMPORARY_APPEND, 1000);
-        startWriter(WriteKind.UNDROP, 1000);
+        for (int index = 0; index < 3; index++) {
+            startWriter(WriteKind.TEMPORARY_APPEND, 1000);
+            startWriter(WriteKind.UNDROP, 1000);
+        }
         startClient(DEFAULT_ATTEMPT_COUNT, 600, Workload::runPreparedReads);
     }
 

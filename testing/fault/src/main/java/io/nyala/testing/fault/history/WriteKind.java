@@ -34,6 +34,9 @@ enum WriteKind {
     /** One transaction that adds a column to markers, and replaces a column of the table that LOAD writes. */
     ALTER;
 
+    /** In a list of statements: the client waits there, so that faults meet the state that it has prepared. */
+    static final String PAUSE = "";
+
     static final int LOAD_ROW_COUNT = 60;
     private static final int LOADS_PER_EPOCH = 20;
 
@@ -58,11 +61,13 @@ enum WriteKind {
                                 .formatted(writeId),
                         "COPY pending FROM STDIN",
                         "DELETE FROM pending WHERE part BETWEEN -23 AND 0",
+                        PAUSE,
                         "INSERT INTO revisions SELECT write_id, greatest(part, 0) FROM pending");
             case UNDROP ->
                 List.of(
                         "CREATE TABLE dropped_%d (write_id, part) AS %s".formatted(writeId, revisions),
                         "DROP TABLE dropped_" + writeId,
+                        PAUSE,
                         "UNDROP TABLE dropped_" + writeId,
                         createBegin(writeId),
                         "INSERT INTO revisions SELECT * FROM dropped_" + writeId,

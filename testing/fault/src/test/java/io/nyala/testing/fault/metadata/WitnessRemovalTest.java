@@ -49,6 +49,9 @@ class WitnessRemovalTest {
                     .isEqualTo(nodes.executeSql(0, COUNT_TABLES))
                     .containsExactly(List.of("1"));
 
+            assertThat(nodes.fetchPage("worker-1", "/health"))
+                    .contains("\"waiting_for\":[\"worker-3\",\"worker-4\",\"worker-5\"]");
+
             nodes.killNodes(ISOLATED_NAMES.toArray(String[]::new));
             assertThat(runCommand("recover", "--config", configFile)).isOne();
             assertThat(runCommand("recover", "--config", configFile, "--powered-off", "worker-3,worker-4"))
