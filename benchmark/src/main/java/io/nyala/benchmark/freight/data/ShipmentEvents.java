@@ -13,21 +13,22 @@ public final class ShipmentEvents {
     public static final List<String> EVENT_TYPES =
             List.of("arrived", "customs", "damaged", "delayed", "departed", "loaded", "scanned", "unloaded");
     private static final List<String> SOURCES = List.of("api", "driver_app", "edi", "scanner");
-    private static final int ROW_BITS = 22;
 
     private final FreightData data;
+    private final int rowBits;
 
     ShipmentEvents(FreightData data) {
         this.data = data;
+        this.rowBits = data.shipments.rowBits + 1;
     }
 
-    public static long getDay(long id) {
-        return id >>> ROW_BITS;
+    public long getDay(long id) {
+        return id >>> rowBits;
     }
 
     public void scanDays(int firstDay, int lastDay, LongConsumer visitor) {
         for (long day = firstDay; day <= Math.min(lastDay, FreightData.DAY_COUNT - 1); day++) {
-            for (long id = day << ROW_BITS, endId = id + getRowCount(day); id < endId; id++) {
+            for (long id = day << rowBits, endId = id + getRowCount(day); id < endId; id++) {
                 visitor.accept(id);
             }
         }
@@ -35,11 +36,11 @@ public final class ShipmentEvents {
 
     public long getShipmentId(long id) {
         long day = getDay(id);
-        long row = id - (day << ROW_BITS);
+        long row = id - (day << rowBits);
         int previousCount = data.shipments.getRowCount(day - 1);
         return row < previousCount
-                ? Shipments.getFirstId(day - 1) + row
-                : Shipments.getFirstId(day) + row - previousCount;
+                ? data.shipments.getFirstId(day - 1) + row
+                : data.shipments.getFirstId(day) + row - previousCount;
     }
 
     public long getEventType(long id) {
@@ -99,7 +100,7 @@ public final class ShipmentEvents {
                 () -> IntStream.range(0, FreightData.DAY_COUNT)
                         .boxed()
                         .flatMap(day -> FileSpec.splitPartition(
-                                "event_day=" + FreightData.getDate(day), (long) day << ROW_BITS, getRowCount(day))));
+                                "event_day=" + FreightData.getDate(day), (long) day << rowBits, getRowCount(day))));
     }
 
     private int getRowCount(long day) {

@@ -12,7 +12,10 @@ public final class Shipments {
             List.of("booked", "cancelled", "delivered", "held", "in_transit", "returned");
     public static final List<String> SERVICE_LEVELS = List.of("economy", "express", "standard");
     private static final List<String> CURRENCIES = List.of("CHF", "EUR", "GBP", "NOK", "SEK");
-    private static final int ROW_BITS = 21;
+    private static final int MIN_ROW_BITS = 21;
+
+    /** The low bits of an id, which number the rows of one day. */
+    final int rowBits;
 
     private final FreightData data;
     private final int[] rowCounts = new int[FreightData.DAY_COUNT];
@@ -20,18 +23,20 @@ public final class Shipments {
     Shipments(FreightData data) {
         this.data = data;
         Arrays.setAll(rowCounts, day -> data.drawRowCount(day, 20, 685_000));
+        int maxRowCount = Arrays.stream(rowCounts).max().orElseThrow();
+        rowBits = Math.max(MIN_ROW_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(maxRowCount));
     }
 
     public int getRowCount(long day) {
         return day < 0 || day >= rowCounts.length ? 0 : rowCounts[(int) day];
     }
 
-    public static long getFirstId(long day) {
-        return day << ROW_BITS;
+    public long getFirstId(long day) {
+        return day << rowBits;
     }
 
-    public static long getDay(long id) {
-        return id >>> ROW_BITS;
+    public long getDay(long id) {
+        return id >>> rowBits;
     }
 
     /** Visits the generated shipments from firstDay to lastDay. */

@@ -95,7 +95,7 @@ record DrillDownQueries(FreightData data, Literals literals) {
                                         data.shipments.getCarrierId(data.events.getShipmentId(id)) - carrierId, 20)
                                 < 0)
                         .groupBy(join.joinColumn(data.shipments::getStatus))
-                        .groupBy(ShipmentEvents::getDay)
+                        .groupBy(data.events::getDay)
                         .addSum(data.events::getHandlingCost)
                         .computeRows()
                         .addRunningSum(2)

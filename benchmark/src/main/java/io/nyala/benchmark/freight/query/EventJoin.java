@@ -1,7 +1,6 @@
 package io.nyala.benchmark.freight.query;
 
 import io.nyala.benchmark.freight.data.FreightData;
-import io.nyala.benchmark.freight.data.Shipments;
 import io.nyala.benchmark.freight.query.Literals.Days;
 import java.util.function.LongUnaryOperator;
 
@@ -10,7 +9,7 @@ record EventJoin(FreightData data, Days days) {
     /** The row keys are event ids. */
     ReferenceAggregation scanRows() {
         return new ReferenceAggregation(visitor -> data.events.scanDays(days.first(), days.last() + 1, id -> {
-            if (days.containsDay(Shipments.getDay(data.events.getShipmentId(id)))) {
+            if (days.containsDay(data.shipments.getDay(data.events.getShipmentId(id)))) {
                 visitor.accept(id);
             }
         }));

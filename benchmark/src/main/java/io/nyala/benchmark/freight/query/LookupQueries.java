@@ -125,7 +125,7 @@ record LookupQueries(FreightData data, Literals literals) {
     private FreightQuery createShipmentDetails() {
         int day = literals.drawDays(1).first();
         Shipments shipments = data.shipments;
-        long shipmentId = Shipments.getFirstId(day) + literals.drawInteger(shipments.getRowCount(day));
+        long shipmentId = shipments.getFirstId(day) + literals.drawInteger(shipments.getRowCount(day));
         String sql = """
                 SELECT customer_id, status, weight_kg, revenue, surcharge FROM shipments
                 WHERE ship_day = DATE '%s' AND shipment_id = %d""".formatted(FreightData.getDate(day), shipmentId);

@@ -26,6 +26,10 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     private static final double LARGE_ROW_COUNT = 20e6;
     private static final long LARGE_STATE_BYTES = 16 << 20;
     private static final int NODE_SHARE_DIVISOR = 4;
+    /** One refusal restarts the attempt on all nodes, so a wider one may have more estimated state without a permit. */
+    private static final long FREE_STATE_BYTES_PER_NODE = 1 << 20;
+
+    private static final long MAX_FREE_STATE_BYTES = 48 << 20;
     private static final int WRITE_COPY_COUNT = 5;
     private static final double ROW_OVERHEAD_BYTES = 24;
     private static final double VALUE_BYTES = 16;
@@ -80,7 +84,11 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     public static boolean needsPermit(ResourceRequest resources, long stateBytes, int nodeCount) {
         return resources.getAdmission() == Admission.EXCLUSIVE
                 || resources.getIsUnderestimated()
-                || stateBytes >= LARGE_STATE_BYTES / NODE_SHARE_DIVISOR
+                || stateBytes
+                        >= Math.clamp(
+                                nodeCount * FREE_STATE_BYTES_PER_NODE,
+                                LARGE_STATE_BYTES / NODE_SHARE_DIVISOR,
+                                MAX_FREE_STATE_BYTES)
                 || (double) resources.getRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
     }
 

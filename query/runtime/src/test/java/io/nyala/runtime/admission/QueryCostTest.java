@@ -60,6 +60,7 @@ class QueryCostTest {
         ResourceRequest request = new QueryCost(5e8, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED, true);
 
         assertThat(QueryCost.needsPermit(request, 0, 250)).isFalse();
+        assertThat(QueryCost.needsPermit(request, 32 << 20, 250)).isFalse();
         assertThat(QueryCost.needsPermit(request, 64 << 20, 250)).isTrue();
         assertThat(QueryCost.needsPermit(request, 0, 4)).isTrue();
     }
