@@ -1,11 +1,8 @@
 package io.nyala.execution.sort;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.execution.filter.FilterProvider;
-import io.nyala.execution.filter.RuntimeFilter;
 import io.nyala.execution.pipeline.MappingOperator;
 import io.nyala.execution.pipeline.Operator;
-import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.function.expression.Expression;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
@@ -13,18 +10,16 @@ import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import java.util.Comparator;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The last of the first maxRank distinct keys among a sample of the rows. No later key can be among the first maxRank of all
  * rows, so scans use it as a runtime filter that tightens while they run. Thread-safe.
  */
-public final class DenseRankThreshold implements RuntimeFilter, FilterProvider {
+public final class DenseRankThreshold extends SortThreshold {
     private static final int SAMPLE_ROW_COUNT = 32;
     private static final int MAX_SKIPPED_BATCH_COUNT = 8;
 
-    private final SortKey key;
     private final int maxRank;
 
     @GuardedBy("this")
@@ -33,7 +28,7 @@ public final class DenseRankThreshold implements RuntimeFilter, FilterProvider {
     private volatile @Nullable Object threshold;
 
     public DenseRankThreshold(SortKey key, int maxRank) {
-        this.key = key;
+        super(key);
         this.maxRank = maxRank;
         Comparator<Object> ascending = Values::compareValues;
         firstKeys = new TreeSet<>(key.isDescending() ? ascending.reversed() : ascending);
@@ -60,32 +55,7 @@ public final class DenseRankThreshold implements RuntimeFilter, FilterProvider {
 
     @Override
     public Expression getCondition(Expression value) {
-        return TopNThreshold.createCondition(key, value, threshold);
-    }
-
-    @Override
-    public boolean isDynamic() {
-        return true;
-    }
-
-    @Override
-    public boolean prefersLastFiles() {
-        return key.isDescending();
-    }
-
-    @Override
-    public CompletableFuture<Void> subscribe() {
-        return Pipeline.READY;
-    }
-
-    @Override
-    public RuntimeFilter getFilter() {
-        return this;
-    }
-
-    @Override
-    public boolean rejectsNull() {
-        return false;
+        return createCondition(value, threshold);
     }
 
     /** Returns whether firstKeys has changed. */

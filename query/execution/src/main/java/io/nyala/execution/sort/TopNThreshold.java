@@ -1,10 +1,6 @@
 package io.nyala.execution.sort;
 
-import io.nyala.execution.filter.FilterProvider;
-import io.nyala.execution.filter.RuntimeFilter;
 import io.nyala.execution.filter.VectorFilter;
-import io.nyala.execution.pipeline.Pipeline;
-import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.kernel.RangeTest;
@@ -15,21 +11,18 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The least leading sort word that any instance of a TopN has found for its last row. Rows with a greater word cannot be
  * in the result, so scans use it as a runtime filter that tightens while they run. Thread-safe.
  */
-public final class TopNThreshold implements VectorFilter, FilterProvider {
-    private final SortKey key;
+public final class TopNThreshold extends SortThreshold implements VectorFilter {
+
     private final AtomicLong thresholdWord = new AtomicLong(Long.MAX_VALUE);
 
     public TopNThreshold(SortKey key) {
-        this.key = key;
+        super(key);
     }
 
     /** Lowers the threshold to the word of the only row of value. */
@@ -74,44 +67,7 @@ public final class TopNThreshold implements VectorFilter, FilterProvider {
             case DOUBLE -> Double.longBitsToDouble(Floats.flipNegativeBits(word));
             default -> null;
         };
-        return createCondition(key, value, bound);
-    }
-
-    /** Returns the condition that value does not sort after bound in the direction of key, or TRUE if bound is null. */
-    static Expression createCondition(SortKey key, Expression value, @Nullable Object bound) {
-        if (bound == null) {
-            return Literal.TRUE;
-        }
-        Expression comparison = new Expression.Comparison(
-                key.isDescending() ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL,
-                value,
-                new Literal(bound, value.type()));
-        return key.isNullsFirst() ? new Expression.Or(List.of(comparison, new Expression.IsNull(value))) : comparison;
-    }
-
-    @Override
-    public boolean isDynamic() {
-        return true;
-    }
-
-    @Override
-    public boolean prefersLastFiles() {
-        return key.isDescending();
-    }
-
-    @Override
-    public CompletableFuture<Void> subscribe() {
-        return Pipeline.READY;
-    }
-
-    @Override
-    public RuntimeFilter getFilter() {
-        return this;
-    }
-
-    @Override
-    public boolean rejectsNull() {
-        return false;
+        return createCondition(value, bound);
     }
 
     private long[] computeWords(Vector vector, int rowCount) {

@@ -16,10 +16,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers min and max, and a count(*) beside them, from the manifests. A filter such as day = (SELECT max(day) FROM t) then
+ * Answers min, max and count(*) from the manifests. A filter such as day = (SELECT max(day) FROM t) then
  * compares with a constant, and so prunes. Where the bounds are not exact, it drops the files that cannot hold a result.
  */
 public final class FoldExtremes implements OptimizerRule {
+    /** A count(*) alone reads no file in any case, but passes one batch per 16,384 rows through its workers. */
+    private static final long MIN_FOLDED_ROW_COUNT = 4_000_000;
+
     private final PartitionPruner pruner;
 
     public FoldExtremes(PartitionPruner pruner) {
@@ -38,11 +41,14 @@ public final class FoldExtremes implements OptimizerRule {
     }
 
     private PlanNode foldAggregate(Aggregate aggregate, TableScan scan) {
-        if (aggregate.calls().stream().allMatch(FoldExtremes::isRowCount)
-                || !aggregate.calls().stream().allMatch(call -> isRowCount(call) || isExtreme(call, scan))) {
+        if (!aggregate.calls().stream().allMatch(call -> isRowCount(call) || isExtreme(call, scan))) {
             return aggregate;
         }
         PrunedScan files = pruner.pruneScan(scan);
+        if (files.getRowCount() < MIN_FOLDED_ROW_COUNT
+                && aggregate.calls().stream().allMatch(FoldExtremes::isRowCount)) {
+            return aggregate;
+        }
         List<@Nullable Literal> results = new ArrayList<>();
         List<@Nullable Expression> conditions = new ArrayList<>();
         for (AggregateCall call : aggregate.calls()) {

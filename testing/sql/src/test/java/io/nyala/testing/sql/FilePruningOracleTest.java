@@ -81,6 +81,17 @@ class FilePruningOracleTest {
                     .isZero();
             assertThat(LocalCluster.executeSql(connection, "SELECT min(id), max(id) FROM imported"))
                     .containsExactly(List.of("0", "5"));
+
+            LocalCluster.executeSql(
+                    connection, "CREATE TABLE large AS SELECT i % 3 AS code FROM generate_series(1, 4200000) i");
+            assertThat(countFiles(connection, "SELECT count(*) FROM large")).isZero();
+            assertThat(LocalCluster.executeSql(
+                            connection, "SELECT (SELECT count(*) FROM large), count(*) FROM large WHERE code = 1"))
+                    .containsExactly(List.of("4200000", "1400000"));
+            LocalCluster.executeSql(connection, "INSERT INTO large VALUES (NULL)");
+            assertThat(LocalCluster.executeSql(
+                            connection, "SELECT (SELECT count(*) FROM large), count(*) FROM large WHERE code = 1"))
+                    .containsExactly(List.of("4200001", "1400000"));
         }
     }
 
