@@ -88,3 +88,41 @@ logs its 64 clients in before it starts the clock and gives them platform thread
 
 On an idle machine, three runs then had a p99 of 125, 140 and 97 ms beside groupings, 142, 100 and 92 ms beside joins, 457, 85 and 36 ms
 beside scans, and 219, 144 and 181 ms beside loads. Two of the twelve miss 200 ms. The cause of the 457 ms is not known.
+
+## The cause of each slow probe
+
+`bin/benchmark overload --slow-millis 55` prints when each slow probe was due. We matched those with the workers' safepoint logs, the phases in
+`system.queries`, and a wall-clock profile of the session threads, on a busy machine.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Full collections of the parallel collector | 18 of the 20 slowest probes overlapped one to three, of 69 to 406 ms. A worker had one every 1.5 to 8 s. With 150 MB live it took 80 ms or more, mostly in marking and adjusting | G1 |
+| Planning called `Thread.yield` | Planning of 1.7 ms took 39 to 86 ms in half of the slowest probes. The check for cancellation yielded 2 ms after its last yield, so once per statement. It dates from sessions on virtual threads | Only a virtual thread yields |
+| Thread priorities had no effect in the launcher | It lacked `ThreadPriorityPolicy=1` | It sets that with G1 |
+| Loads have no time slices | Beside 64 loads, decoding and encoding took 1,170 ms of one worker's profile and the probes' threads 471 ms | Nice 10. Small writes have their own threads, since they also queued behind row groups |
+| With 8 GiB heaps, permits admitted all 64 queries | Young pauses of up to 1.1 s, and a p99 of 9 s | A bound on the state of one share |
+
+Time slices over 8 ms of processor time were about 800 in a run, and did not explain a slow probe that we examined.
+
+| Collector, 1 GiB heaps, load average 35 to 50, one run each | p99 beside groupings, joins, scans, loads, ms | Pauses |
+|---|---|---|
+| Parallel | 202, 290, 137, 239 | Full collections |
+| G1, 20 ms goal | 131, 199, 199, 218 | Arrays of 512 KiB started a marking cycle twice a second, and class unloading took each remark to 15-60 ms |
+| **The same with 8 MiB regions, no concurrent unloading, and priorities** | 139, 101, 102, 188 | At most 33 ms under the load |
+| Shenandoah | 249, 140, 221, 249 | 21 degenerated or full |
+| Generational Shenandoah | 233, 110, 89, 393 | Full collections beside loads |
+| ZGC | 142, 259, 159, 507 | 334 allocation stalls |
+
+The machine's load hid most differences, so the choice rests on the pauses. TPC-H at scale 2.5 on one worker had a geometric mean of 166 ms with Parallel and
+169 ms with G1 at 1 GiB, and 172 and 171 ms at 4 GiB. A goal of 20 ms made an 8 GiB heap grow to 5 GB instead of 2.3 GB, so large heaps have 50 ms.
+
+On an idle machine, two clusters side by side on 16 cores each, before loads were lowered to nice 10 and before the batch lane:
+
+| p99, ms, three runs | Groupings | Joins | Scans | Loads |
+|---|---|---|---|---|
+| Previous release | 165, 125, 161 | 133, 90, 121 | 179, 35, 77 | 250, 230, 138 |
+| G1, no yield, bounded state | 124, 75, 184 | 101, 56, 87 | 84, 42, 68 | 148, 222, 98 |
+| With priorities too | 65, 69, 81 | 53, 102, 85 | 66, 46, 75 | 97, 108, 162 |
+| The same with 8 GiB heaps, which grow | 632, 147, 115 | 428, 37, 63 | 24, 25, 28 | 104, 187, 362 |
+
+The first 8 GiB run was the first use of that memory on a fresh virtual machine, and had pauses of up to 264 ms.

@@ -46,3 +46,9 @@ That leaves a large heap mostly free, which gives marking time to finish.
 | **G1, pool of 6 GB** | 252 to 921 | 6.4 to 11.3 |
 
 Neither was declared dead in these runs, and the two changes were not measured apart. G1 used 10% more processor time at the median.
+
+## Pre-touching made a 30 GB worker look dead
+
+Those runs used the launcher's options. `nyala worker` also had `-Xms1g -XX:+AlwaysPreTouch`, meant for the first gigabyte, but the option applies to
+every expansion, and G1 expands within a pause. With it, a sort of 20 million rows grew the heap from 2.8 to 8.4 GB in a pause of 7.1 s, and to 17 GB in
+one of 12.4 s, and the worker was declared dead. The option cannot be changed at run time, so G1 no longer gets it.

@@ -73,3 +73,24 @@ Beside DuckDB at ten times the memory, the join went from 2.28 to 1.27, the full
 busier host, before the merge and the paged window were corrected, gave 1.56 for the join, 1.03 for the window and 3.41 for the single window
 partition, and 65 s for the sort. The full join's row is from that run, because the last one ended before DuckDB did; Nyala took 26.3 s in it.
 The shared result did not spill in that run, because the optimizer no longer stored it, so the case now has a volatile filter.
+
+## Statements that nobody had tuned for
+
+About 100 statements ran on two workers with 256 MB heaps: 300 columns, values of up to 1 MB, nested columns, as-of joins, `MERGE`, `UPDATE`, temporary
+tables and round trips through `COPY`. No answer differed from DuckDB's, where it could run them. These failed:
+
+| Statement | Cause | Change |
+|---|---|---|
+| `count(DISTINCT)` of 100 or 300 columns | One scan, exchange and pair of aggregations per column, all active at once | Above eight, the columns with many values share one aggregation by index and value. The existing expansion would have 600 columns |
+| A union of 20 groupings | Every instance had its minimum of 1 or 2 MiB | The minimum follows the number of active instances. Starting pipelines in turn was not built: a paused producer can deadlock across workers |
+| 300 columns into 200 partitions | The heap filled. Open files hold the metadata of every chunk, and the row groups were tiny | It is charged and bounded, at the price of more files |
+| `array_agg` of seven arrays of 9 MB | Boxed elements; states of consecutive integers, whose encoding is nearly empty, were merged all at once | Vectors as results, slices by value count, and one large value at a time |
+| A running `string_agg` | 4,096 frames at once | Batches of about 1 MiB of results |
+| `lag` over 3,000 long values among a million short ones | Jobs were sized by the mean row | Jobs count the bytes that they have read |
+| `(a, b) NOT IN` on nullable columns, 8 million rows | A nested loop looked for unknown comparisons, for over 60 s | Only pairs with a NULL are compared: 6 s |
+
+**Wrong guesses** about `array_agg` cost three rounds; a dump of the pinned reservations then showed that the length check still reserved space for boxing.
+Two statements still fail with 53200: `string_agg` of 19 MB values under a limit of 102 MiB, and a recursive `UNION` of 5 million rows.
+
+With twelve at a time, one copy of long values ended with a full Java heap. Such an attempt now restarts like one that lost its memory to another query.
+That run was cut off after 560 s on an overloaded machine, and was not repeated.
