@@ -67,3 +67,5 @@ These are a guide only, and need repeating on an idle machine. They are CPU mill
 
 The flat `SCAN_NUMBERS` took 80 to 90 before and 85 to 95 after, in three runs of 30 passes. In three runs of 6 passes, beside two other
 cases, it took 110 to 120 before and 150 to 180 after. A slower warm-up would explain that, but it was not profiled.
+
+On an idle machine, one field later took 0.83 to 1.11 times as long as a flat column; see [untuned-suites.md](untuned-suites.md).

@@ -86,7 +86,7 @@ and comparing a 75-byte string take 25, 15 and 24 ns.
 | `top_users` | Scan 100, runs 25, and 3 million times 9 ns twice and about 20 ns of exchange: 240 | 319 (idle) | The exchange, which one process does not have |
 | `top_urls` | Scan 1,100, and per row four hashes, five copies and half a comparison: 3,400 | 8,200 | Cache misses, the collector and the sockets. Sending hashes with the rows would save two hashes |
 
-## What remains
+## What remained after the first round
 
 The final run, of commit c5c34cf5, gave 0.87 and 0.75 on the tuned queries, and 1.08 and 0.82 on the holdout queries over the same data. The earlier 0.68
 for the sensor queries had six warm-up passes instead of four, and preceded the last changes to scheduling and to nullable ids.
@@ -102,3 +102,47 @@ queries were not profiled or tuned.
 
 `LatenessDetector` compares a worker's queued time, summed over its threads, with half the elapsed time. With up to two remote scans
 on an oversubscribed machine, that started needless second attempts. It should also compare with the worker's processor time.
+
+## Second round
+
+[dictionary-execution.md](dictionary-execution.md) has the changes. These are three alternating runs of a36a6b74 and 0fc8e869 on the idle
+machine, with the method of docs/performance-peers.md and the same queries for both. The difference includes other work: G1 instead of
+the parallel collector, the inlining limits, and the planner's shortcuts.
+
+| Our time over DuckDB's | Before | After |
+|---|---|---|
+| Clicks | 0.933, 0.937, 0.942 | 0.809, 0.859, 0.845 |
+| Its new holdout queries | 0.82, 0.88, 0.91 | 0.75, 0.80, 0.78 |
+| Clicks, random shape | 0.801, 0.768, 0.789 | 0.802, 0.796, 0.784 |
+| Sensors | 0.752, 0.739, 0.731 | 0.545, 0.533, 0.540 |
+| Its new holdout queries | 0.74, 0.77, 0.75 | 0.52, 0.50, 0.48 |
+| Sensors, random shape | 0.805, 0.823, 0.809 | 0.635, 0.615, 0.626 |
+| `median_load` | 2.98, 2.82, 2.63 | 1.69, 1.45, 1.41 |
+| `northernmost`, sorted by device | 2.64, 2.73, 2.10 | 0.60, 0.42, 0.55 |
+| `hourly_by_name_five_metrics` | 1.85, 2.00, 2.15 | 1.91, 2.14, 1.89 |
+| `hourly_by_device`, sorted by device | 2.00, 1.83, 2.05 | 1.87, 1.67, 1.96 |
+| TPC-H at scale factor 3 | 0.847, 0.824, 0.813 (120, 128, 133 ms) | 0.851, 0.793, 0.801 (133, 132, 131 ms) |
+| TPC-DS at scale factor 2 | 0.759, 0.757, 0.770 (80, 80, 81 ms) | 0.648, 0.605, 0.614 (61, 61, 61 ms) |
+| `SCAN_NUMBERS` in six passes, CPU ms | 85, 85, 95 | 95, 73, 80 |
+
+The ratio of the random clicks shape did not move: we went from 104 to 94 ms, and DuckDB from 135 to 117 ms beside us. `count_all`
+took 8 to 16 ms on both commits, and 3 ms in the first round, which had more passes. It was folded into a constant after these runs.
+The slower short runs that nested-types.md suspects were not compared on their own commits. A new worker does run scans up to five times
+slower for its first seconds, probably until C2 reaches them.
+
+### What bounds the rest
+
+| Queries | Ratio | Bound |
+|---|---|---|
+| Clicks in general | 0.85 | Snappy takes a third of the workers' time, and no faster decoder was found. 25 files over three workers leave 8% of the cores idle |
+| Results of 48,000 to 144,000 rows | 1.4-2.1 | On the shared machine, pgjdbc and the checker took 125 ms to convert the rows, and DuckDB 174 ms in all. Execution took 66 ms. Formatting the next batch while one is sent was not built |
+| Groups of long text, or millions of groups | 1.3-2.2 | Four hashes and the exchange, as above |
+
+Fifty further queries looked for slow paths, beside DuckDB 1.5 on the shared machine. These remain, with single imprecise timings:
+
+| Query | Ratio | Cause |
+|---|---|---|
+| `avg(a * 100.0 / b)` | 3.5 | An exact quotient and a BigDecimal sum per row, where DuckDB uses doubles |
+| `user_id IN (SELECT user_id ... WHERE is_download = 1)` | 2.3 | Both sides are shuffled, although only 0.5% of the rows have the flag. Statistics hold no frequencies |
+| Two `count(DISTINCT user_id) FILTER (...)` | 2.0 | One scan per call |
+| Top-N of `avg(integer)` over 2 million groups | 1.9 | A BigDecimal per group, and its conversion to a sort word |
