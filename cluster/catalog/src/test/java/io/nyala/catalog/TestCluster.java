@@ -128,7 +128,8 @@ final class TestCluster implements AutoCloseable {
                 catalogAddresses,
                 deletionGracePeriod,
                 Duration.ofHours(1),
-                snapshotEntryCount);
+                snapshotEntryCount,
+                Duration.ofHours(1));
         catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index)));
     }
 

@@ -47,7 +47,8 @@ final class CatalogNode implements Node {
                 defaults.replicaAddresses(),
                 settings.getValue(DaemonSetting.DELETION_GRACE_PERIOD),
                 settings.getValue(DaemonSetting.WRITE_TIMEOUT),
-                defaults.snapshotEntryCount());
+                defaults.snapshotEntryCount(),
+                defaults.snapshotApplyTime());
         server = context.addResource(CatalogServer.start(config, transport));
     }
 

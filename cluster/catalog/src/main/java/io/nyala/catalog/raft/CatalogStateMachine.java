@@ -50,9 +50,9 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile @Nullable Path installationDirectory;
 
     CatalogStateMachine(
-            CatalogStore store, int snapshotEntryCount, Executor backgroundExecutor, Runnable leadershipListener) {
+            CatalogStore store, SnapshotPolicy policy, Executor backgroundExecutor, Runnable leadershipListener) {
         this.store = store;
-        this.policy = new SnapshotPolicy(snapshotEntryCount);
+        this.policy = policy;
         this.backgroundExecutor = backgroundExecutor;
         this.leadershipListener = leadershipListener;
     }

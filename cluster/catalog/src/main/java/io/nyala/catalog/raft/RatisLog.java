@@ -241,8 +241,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         }
         updateSetAsideAlerts();
         RecoveryState localState = RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
-        CatalogStateMachine stateMachine =
-                new CatalogStateMachine(store, config.snapshotEntryCount(), executor, service::checkLeadership);
+        CatalogStateMachine stateMachine = new CatalogStateMachine(
+                store,
+                new SnapshotPolicy(config.snapshotEntryCount(), config.snapshotApplyTime()),
+                executor,
+                service::checkLeadership);
         replica =
                 new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine, localState, peerFilter);
     }

@@ -8,13 +8,13 @@ final class SnapshotPolicy {
     /** Bulk commits fill the log and the heap long before they reach the entry count. */
     private static final long MAX_LOG_BYTES = 64 << 20;
 
-    /** A restart repeats the work of applying, which neither the count nor the size of the entries predicts. */
-    private static final long MAX_APPLY_NANOS = Duration.ofSeconds(2).toNanos();
-
     /** Replaying an entry costs about as much as loading this many bytes of a snapshot. */
     private static final long ENTRY_OVERHEAD_BYTES = 8 << 10;
 
     private final int maxEntryCount;
+
+    /** A restart repeats the work of applying, which neither the count nor the size of the entries predicts. */
+    private final long maxApplyNanos;
 
     @GuardedBy("this")
     private long entryCount;
@@ -31,7 +31,8 @@ final class SnapshotPolicy {
     @GuardedBy("this")
     private long lastSnapshotNanos;
 
-    SnapshotPolicy(int maxEntryCount) {
+    SnapshotPolicy(int maxEntryCount, Duration maxApplyTime) {
+        this.maxApplyNanos = maxApplyTime.toNanos();
         this.maxEntryCount = maxEntryCount;
     }
 
@@ -43,7 +44,7 @@ final class SnapshotPolicy {
 
     /** A large state is saved less often, so that the work of saving stays proportional to the work of applying. */
     synchronized boolean isSnapshotDue() {
-        return applyNanos >= Math.max(MAX_APPLY_NANOS, 2 * lastSnapshotNanos)
+        return applyNanos >= Math.max(maxApplyNanos, 2 * lastSnapshotNanos)
                 || ((entryCount >= maxEntryCount || logBytes >= MAX_LOG_BYTES)
                         && logBytes + entryCount * ENTRY_OVERHEAD_BYTES >= lastSnapshotBytes);
     }

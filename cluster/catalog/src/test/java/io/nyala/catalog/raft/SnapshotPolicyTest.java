@@ -2,12 +2,13 @@ package io.nyala.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SnapshotPolicyTest {
     private static final long SECOND_NANOS = 1_000_000_000;
 
-    private final SnapshotPolicy policy = new SnapshotPolicy(100);
+    private final SnapshotPolicy policy = new SnapshotPolicy(100, Duration.ofSeconds(2));
 
     @Test
     void fewSmallEntriesThatAreSlowToApplyStartASnapshot() {

@@ -162,12 +162,16 @@ final class Client implements AutoCloseable {
             executeSql("SET load_label = '%s'".formatted(kind == WriteKind.LOAD ? "load-" + writeId : ""));
             for (String sql : statements.subList(0, statements.size() - 1)) {
                 if (sql.equals(WriteKind.PAUSE)) {
-                    history.appendEvent(
-                            new Event.Write(createCall(startMillis, null), kind, writeId, isSync, Outcome.PREPARED));
                     LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(writeId % (MAX_PAUSE_SECONDS + 1)));
                     startMillis = history.getElapsedMillis();
-                } else {
-                    executeWriteStatement(sql, writeId);
+                    continue;
+                }
+                executeWriteStatement(sql, writeId);
+                // Such a write has several commits, each with a deadline of its own.
+                if (statements.contains(WriteKind.PAUSE)) {
+                    history.appendEvent(
+                            new Event.Write(createCall(startMillis, null), kind, writeId, isSync, Outcome.PREPARED));
+                    startMillis = history.getElapsedMillis();
                 }
             }
             outcome = Outcome.UNKNOWN;

@@ -50,7 +50,7 @@ sealed interface Event {
         ACKNOWLEDGED,
         FAILED,
         UNKNOWN,
-        /** The statements before a pause have succeeded. The write is not visible yet, and gets a further record. */
+        /** One statement has succeeded. The write is not visible yet, and gets a further record. */
         PREPARED
     }
 

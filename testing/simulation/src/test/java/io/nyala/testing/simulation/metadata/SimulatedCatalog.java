@@ -57,8 +57,8 @@ final class SimulatedCatalog {
 
     /** Starts or restarts the replica's process. */
     void startReplica(String name) {
-        CatalogConfig config =
-                new CatalogConfig(Path.of("unused"), addresses, DELETION_GRACE_PERIOD, Duration.ofHours(1), 1);
+        CatalogConfig config = new CatalogConfig(
+                Path.of("unused"), addresses, DELETION_GRACE_PERIOD, Duration.ofHours(1), 1, Duration.ZERO);
         replicas.put(name, new SimulatedRaft(this, network.startProcess(name), disks.get(name), config, rules));
     }
 
