@@ -103,6 +103,10 @@ class ModificationFaultTest {
             executeSql(connection, "BEGIN; UPDATE counter SET n = n + 100");
             cluster.nodes().killNodes("catalog-1");
             cluster.nodes().startNodes("catalog-1");
+            waitUntil(
+                    "the catalog serves",
+                    () -> cluster.nodes().readMetric(cluster.getName(0), "nyala_service_reachable{service=\"catalog\"}")
+                            == 1);
             assertThatThrownBy(() -> cluster.query("SET lock_timeout = 1200; " + increment))
                     .hasFieldOrPropertyWithValue("SQLState", "55P03");
 
@@ -118,11 +122,13 @@ class ModificationFaultTest {
         assertThat(cluster.query("TABLE counter")).containsExactly("1");
     }
 
+    /** Compaction leaves up to three files in each partition. */
     private static void waitUntilMerged(String tableName) {
         waitUntil(
                 "the files of " + tableName + " are merged",
-                () -> cluster.query("SELECT 1 FROM system.files WHERE table_name = '" + tableName + "'")
-                                .size()
-                        < 4);
+                () -> cluster.query(
+                                "SELECT 1 FROM system.files WHERE table_name = '%s' GROUP BY partition HAVING count(*) >= 4"
+                                        .formatted(tableName))
+                        .isEmpty());
     }
 }
