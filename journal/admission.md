@@ -96,7 +96,7 @@ beside scans, and 219, 144 and 181 ms beside loads. Two of the twelve miss 200 m
 
 | Cause | Evidence | Change |
 |---|---|---|
-| Full collections of the parallel collector | 18 of the 20 slowest probes overlapped one to three, of 69 to 406 ms. A worker had one every 1.5 to 8 s. With 150 MB live it took 80 ms or more, mostly in marking and adjusting | G1 |
+| Full collections of the parallel collector | 17 of the 20 slowest probes overlapped one to three, of 69 to 406 ms. A worker had one every 1.5 to 8 s. With 150 MB live it took 80 ms or more, mostly in marking and adjusting | G1 |
 | Planning called `Thread.yield` | Planning of 1.7 ms took 39 to 86 ms in half of the slowest probes. The check for cancellation yielded 2 ms after its last yield, so once per statement. It dates from sessions on virtual threads | Only a virtual thread yields |
 | Thread priorities had no effect in the launcher | It lacked `ThreadPriorityPolicy=1` | It sets that with G1 |
 | Loads have no time slices | Beside 64 loads, decoding and encoding took 1,170 ms of one worker's profile and the probes' threads 471 ms | Nice 10. Small writes have their own threads, since they also queued behind row groups |

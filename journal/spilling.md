@@ -77,7 +77,7 @@ The shared result did not spill in that run, because the optimizer no longer sto
 ## Statements that nobody had tuned for
 
 About 100 statements ran on two workers with 256 MB heaps: 300 columns, values of up to 1 MB, nested columns, as-of joins, `MERGE`, `UPDATE`, temporary
-tables and round trips through `COPY`. No answer differed from DuckDB's, where it could run them. These failed:
+tables and round trips through `COPY`. Of the answers compared with DuckDB's, none differed. These failed:
 
 | Statement | Cause | Change |
 |---|---|---|

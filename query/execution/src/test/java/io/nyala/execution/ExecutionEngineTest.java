@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -165,7 +166,19 @@ class ExecutionEngineTest {
 
     @Test
     void chargesTheStatesOfWindowFrames() {
-        PlanNode series = engine.createSeries(50_000);
+        assertThatThrownBy(() -> engine.runPlan(createFirstFrameArray(4_000_000)))
+                .hasMessageContaining("needs more than its limit");
+    }
+
+    @Test
+    void evaluatesFewerFramesAtATimeIfTheirStatesExceedTheLimit() {
+        assertThat(engine.runPlan(createFirstFrameArray(50_000)))
+                .containsExactly(
+                        List.of(1L, LongStream.rangeClosed(1, 50_000).boxed().toList()));
+    }
+
+    private PlanNode createFirstFrameArray(int rowCount) {
+        PlanNode series = engine.createSeries(rowCount);
         Column value = series.getOutputColumns().getFirst();
         WindowCall.Frame frame = new WindowCall.Frame(
                 FrameUnit.ROWS,
@@ -175,9 +188,8 @@ class ExecutionEngineTest {
                 null);
         WindowCall call = new WindowCall(
                 "array_agg", List.of(value), null, frame, engine.createColumn(DataType.ofArray(DataType.BIGINT)));
-        assertThatThrownBy(() -> engine.runPlan(new PlanNode.Window(
-                        series, List.of(), List.of(new SortKey(value, false, false)), List.of(call))))
-                .hasMessageContaining("needs more than its limit");
+        return new PlanNode.Limit(
+                new PlanNode.Window(series, List.of(), List.of(new SortKey(value, false, false)), List.of(call)), 0, 1);
     }
 
     @Test
