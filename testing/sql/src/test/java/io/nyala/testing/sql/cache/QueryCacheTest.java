@@ -395,6 +395,8 @@ class QueryCacheTest extends CacheTestBase {
         Await.waitUntil("worker-3 has cached states", () -> {
             double formerBytes = cluster.readMetric("worker-3", "nyala_query_cache_bytes");
             execute("SET query_cache_tag = " + System.nanoTime());
+            // A coordinator that gets no hits stores only plans that recur.
+            execute(TOTALS + " WHERE part < 11");
             checkQuery(TOTALS + " WHERE part < 11");
             return cluster.readMetric("worker-3", "nyala_query_cache_bytes") > formerBytes;
         });
