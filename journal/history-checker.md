@@ -186,3 +186,15 @@ Of the changes since `dbed90a`, two in the fence simulation accept more than bef
 wipes a worker that has halted as a fork, and it no longer expects reads after all of three workers restart without the catalog.
 The comparison of functions with PostgreSQL now also lets `mode` and the percentiles return either of two equal values. Every deleted
 test has a successor.
+
+## COPY, UNDROP and temporary tables
+
+These writes end in the table of the appends, so the existing probes read them. A client pauses for up to 8 s while it has a
+temporary or dropped table, since faults would otherwise seldom meet one. With them, and without an operator, 16 runs of 13 seeds applied 873 faults,
+at a load average of about 100. They acknowledged 2,509 copies, 2,190 undrops and 1,957 temporary appends. No result was wrong, stale or lost. The
+author of the recovery changes ran them, so they are not an independent check. Three runs reported one late statement each:
+
+| Seed | Report | Cause |
+|---|---|---|
+| 8013, twice | An undrop and a temporary append failed after 16.0 and 15.1 s | The checker timed several auto-committed statements as one. Both failed 12 s after the outage began. Each statement of these two kinds now has a record of its own, and the seed passes |
+| 9004 | A read succeeded after 15.9 s | Not proven. Its worker had just started and was the only one running, and its other statements took 11 to 17 s too. A second run of the seed passed, with no fix for it |

@@ -36,3 +36,6 @@ aside and the cluster went on. If it won the election, the cluster waited. The o
 Such disks count as empty, which is the weakest evidence short of silence, and only if no state satisfies the rule otherwise. The
 leader archives its side and raises an alert. If both sides have an epoch of their own, nothing shows which recovery came later,
 and an operator still chooses.
+
+The simulation still acts as the operator for halted workers, forks with an epoch on each side, and a foreign majority. With that, 20,000 seeded
+schedules from seed 500,000 pass. A counting run of the same seeds wiped a halted worker 7 times, and never a forked catalog.
