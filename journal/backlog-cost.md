@@ -51,3 +51,15 @@ On the whole mix, before the batch lane existed, the gain was within the noise o
 | Decoding small start messages on the control loop | Not built. It could save 1%, but loading a time zone reads a file |
 
 What remains is flat: scans 30%, aggregation 15%, planning 9%, the transport 8%, and context switches 6%.
+
+## Result
+
+On 16 cores of an otherwise idle machine, with data seed 7, Nyala held 1,707 queries/s for 60 s and DuckDB 797: 2.14 times, against a target
+of 2.2 ([all runs](../docs/performance-peers.md#freight-workload)). The time limit ended the comparison after one complete search of each
+engine. In its second search Nyala had a p99 of 2.6 s at 2,150 queries/s, where its first had 5.4 s at 1,843. The cause of that
+difference was not found; the first search may still have been warming up.
+
+The comparison at the top had seed 2, and another benchmark on the other 16 cores. The build before the inlining limits held 1,372 queries/s there.
+
+A cold cluster is overloaded by 1,100 queries/s for its first tens of seconds: p99 was 3.4 s on the idle machine, and 17 s with loads
+running on a busy one, where one of 66,074 queries failed. Its error was not recorded.

@@ -84,3 +84,8 @@ at 1,200 queries/s, with a new seed, warm code and loads running, gave these pro
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | `off` | 7.60 | 7.11 | 7.19 | 7.27 | 7.07 | 6.90 | 6.94 | 7.09 | 7.23 | 7.32 | 7.17 |
 | `on` | 7.62 | 7.04 | 7.42 | 7.42 | 6.80 | 6.81 | 7.03 | 7.26 | 7.18 | 7.16 | 7.17 |
+
+A second series, with runs of 8 s on a machine whose host was busy, gave means of 10.18 and 10.34 ms. With 60% repeats, the ratio of the
+highest rates was 2.35 before this change (3,732 to 1,588 queries/s on 16 idle cores), and 1.85 after it and the other work of
+`backlog-cost.md` (1,629 to 880 on eight shared cores). A run on 16 cores reached its time limit after the cache-off search had held 1,221
+queries/s on that busy host.
