@@ -38,6 +38,9 @@ final class BoundsMaintainer {
     /** Every worker receives each commit, so the whole cluster adds bounds to at most 2,500 files a second. */
     private static final Duration PAUSE_PER_FILE_AND_WORKER = Duration.ofNanos(400_000);
 
+    /** Workers that start together have their first round together, so the whole cluster samples at most 50 tables a second. */
+    private static final Duration PAUSE_PER_SAMPLE_AND_WORKER = Duration.ofMillis(20);
+
     private record Sample(long fileCount, List<Integer> clusteredIds) {}
 
     private final ClusterServices services;
@@ -73,6 +76,7 @@ final class BoundsMaintainer {
         if (sample == null || table.getStatistics().fileCount() >= RESAMPLING_GROWTH_FACTOR * sample.fileCount()) {
             sample = sampleTable(table);
             samplesByTableId.put(tableId, sample);
+            sleepPerWorker(PAUSE_PER_SAMPLE_AND_WORKER);
         }
         List<Integer> keptIds = BoundColumns.chooseColumnIds(table, sample.clusteredIds());
         if (BoundColumns.chooseColumnIds(table)
@@ -136,7 +140,11 @@ final class BoundsMaintainer {
                                 attributes)),
                         List.of(),
                         false);
-        Throttle.sleepFor(PAUSE_PER_FILE_AND_WORKER.multipliedBy((long) files.size()
-                * services.membership().getView().getAvailableWorkers().size()));
+        sleepPerWorker(PAUSE_PER_FILE_AND_WORKER.multipliedBy(files.size()));
+    }
+
+    private void sleepPerWorker(Duration pause) {
+        Throttle.sleepFor(pause.multipliedBy(
+                services.membership().getView().getAvailableWorkers().size()));
     }
 }
