@@ -126,3 +126,5 @@ On an idle machine, two clusters side by side on 16 cores each, before loads wer
 | The same with 8 GiB heaps, which grow | 632, 147, 115 | 428, 37, 63 | 24, 25, 28 | 104, 187, 362 |
 
 The first 8 GiB run was the first use of that memory on a fresh virtual machine, and had pauses of up to 264 ms.
+
+Lowering loads to nice 10 gained nothing that three runs can show: 143, 123 and 161 ms, together with the batch lane. Loads remain the slowest scenario.

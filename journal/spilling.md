@@ -94,3 +94,9 @@ Two statements still fail with 53200: `string_agg` of 19 MB values under a limit
 
 With twelve at a time, one copy of long values ended with a full Java heap. Such an attempt now restarts like one that lost its memory to another query.
 That run was cut off after 560 s on an overloaded machine, and was not repeated.
+
+## Three runs beside DuckDB
+
+`docs/memory.md` has them. They used two workers on five cores, since four workers would not have fitted the time, so they do not compare with the single runs above. The joins
+are the slowest at 1.5 to 2.2 times DuckDB's time, and the skewed join exceeds 2 in one run and in the ratio of the medians. They were not profiled again.
+With a `query-memory` of 8 MiB, the pages of the scan alone exceed the limit.
