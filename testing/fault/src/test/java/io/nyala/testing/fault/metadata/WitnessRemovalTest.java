@@ -38,6 +38,11 @@ class WitnessRemovalTest {
                     () -> nodes.executeSql(0, "SELECT name FROM system.nodes WHERE state <> 'alive'")
                                     .size()
                             == 3);
+            // Until then the catalog logs a commit, whose outcome stays unknown, instead of refusing it.
+            Await.waitUntil(
+                    "the catalog names the awaited witnesses",
+                    () -> nodes.fetchPage("worker-1", "/health")
+                            .contains("\"waiting_for\":[\"worker-3\",\"worker-4\",\"worker-5\"]"));
             for (String name : ISOLATED_NAMES) {
                 assertThat(runCommand("node", "remove", "--url", nodes.getSqlUrl(0), name))
                         .isZero();
@@ -48,9 +53,6 @@ class WitnessRemovalTest {
             assertThat(nodes.executeSql(3, COUNT_TABLES))
                     .isEqualTo(nodes.executeSql(0, COUNT_TABLES))
                     .containsExactly(List.of("1"));
-
-            assertThat(nodes.fetchPage("worker-1", "/health"))
-                    .contains("\"waiting_for\":[\"worker-3\",\"worker-4\",\"worker-5\"]");
 
             nodes.killNodes(ISOLATED_NAMES.toArray(String[]::new));
             assertThat(runCommand("recover", "--config", configFile)).isOne();
