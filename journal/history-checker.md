@@ -198,3 +198,45 @@ author of the recovery changes ran them, so they are not an independent check. T
 |---|---|---|
 | 8013, twice | An undrop and a temporary append failed after 16.0 and 15.1 s | The checker timed several auto-committed statements as one. Both failed 12 s after the outage began. Each statement of these two kinds now has a record of its own, and the seed passes |
 | 9004 | A read succeeded after 15.9 s | Not proven. Its worker had just started and was the only one running, and its other statements took 11 to 17 s too. A second run of the seed passed, with no fix for it |
+
+## The third independent check
+
+A model that had written none of the code read the changes since `a36a6b74`, and derived schedules from them. The checker sent no named
+statement, so no plan was reused in its runs. One client now repeats prepared reads, and the report counts reused plans and backup scans.
+
+| Commit | Seed | Mode, workers | Faults | Successful reads | Acknowledged writes | Violations |
+|---|---|---|---|---|---|---|
+| `e540ff54` | 9001 | `COMBINED_SYNC`, 5, spilling | 71 | 4,049 | 1,971 | **1 of P4** |
+| `d888b2c6` | 9002 | `COMBINED`, 7 | 82 | 5,992 | 2,328 | 0 |
+| `d888b2c6` | 9003 | `COMBINED_SYNC`, 3 | 71 | 4,930 | 1,597 | 0 |
+| `4272befa` | 9001 | `COMBINED_SYNC`, 5, spilling | 79 | 5,763 | 2,411 | 0 |
+| `4272befa` | 9011 | `SINGLE`, 5, spilling | 64 | 18,210 | 4,959 | 0 |
+| `4272befa` | 9012 | `COMBINED`, 7 | 90 | 6,587 | 1,919 | 0 |
+| `4272befa` | 9013 | `COMBINED_SYNC`, 3 | 84 | 11,334 | 2,751 | 0 |
+
+**The violation was a correct read that took 15.6 s,** after a restart of all nodes. It waited 5.8 s for the last witness, and then
+ran for 9.7 s on new JVMs, at nice 15 and a load average of about 100. Three other reads ended within 13 ms of each other, which suggested
+a shared timeout. That guess was wrong: four such queries also end together on a quiet machine, after 1.1 to 1.3 s and 3 s of processor
+time, and so they do on `a69da86e`. A lack of processors is the likely cause, but is not proven. Nothing was changed for it, so the
+later pass of that seed is no fix.
+
+**One defect.** All five witnesses of seven workers were killed and declared powered off, and a write was acknowledged. Then the other
+two workers stopped, and the five returned with an old disk of the only catalog replica. They served without the write, and the two
+stopped serving. No former witness learns of such a change, so no rule can detect it. The fault budget and the command now count declared
+witnesses as old disks, which narrows the promise. With 3 of 5 witnesses and with 1 of 2, the cluster waited and lost nothing.
+
+Scratch scripts, which are not in the repository and were not tested against planted bugs, found nothing else:
+
+| Commits | Schedule | Result |
+|---|---|---|
+| `c5b69524` to `2b5ddd58` | 4,423 random queries against `a69da86e`: dictionary kernels, NaN and zeros, runtime filters on expressions that can fail, collecting aggregates and windows. 659 ran with spilling forced, and 1,088 while workers were frozen | Equal answers. One query failed with 53200 under forced rewrites, as the older build does on three workers |
+| `c5b69524`, `4272befa` | 24,090 prepared executions, 7,397 with a reused plan, between changes of columns, views, privileges, settings and temporary tables | Equal to unprepared ones |
+| `c5b69524`, `4272befa` | 681 `REPEATABLE READ` transactions beside compaction, with savepoints, `ALTER` and expiring snapshots | Equal to a model; 476 committed |
+| `e540ff54` | 3,093 commits, most of 300 KB, during 26 kills and freezes of catalog replicas | Each applied once, within 8 s |
+| `4272befa` | Data of `115086e`, `dbed90a` and `a36a6b74`, killed with an open write; then one machine returns to its disk of that release | Equal rows, also under filters for NaN |
+| `4272befa` | The freight workload's `baseline` configuration | 10,887 queries, none failed or wrong |
+
+**Changed tests.** The balance test of `FragmentSchedulerTest` had been given files 100 times larger; the former size is tested again for
+all workers but the coordinator. `WebPageTest` turns backup scans off, and sees their notice only in a mocked answer. The TPC tests
+require values, and no longer compare the empty answers and errors of the standard parameters. The catalog's disk tests no longer meet
+snapshots that are started by time. The other changes are as strict as before.
