@@ -1,6 +1,6 @@
 # Runs on the fleet
 
-`docs/performance.md` has the figures of `04cd71cc`. Fleets differ, so only runs on one fleet compare well.
+`docs/performance.md` has the figures of `496f2330`; its single queries are of `04cd71cc`, and scale 10 is of `f9b07585`. Fleets differ, so only runs on one fleet compare well.
 
 | 60 queries/s | Workers | p50 / p99, ms | Answers checked |
 |---|---|---|---|
@@ -8,6 +8,7 @@
 | `a41ae1f`, same fleet: backup scans, measured speed, file bounds | 243 | 36.0 / 338 | No |
 | `d234b54`, scale 0.48: join routing, compiler priorities. The driver's round trip was 8 to 10 ms | 120 | 32.6 / 171 | A tenth |
 | `04cd71cc`, minutes 2 and 3, and after 8 minutes | 250 | 32.0 / 287, and 25.1 / 227 | Yes |
+| `496f2330` (`load-oscillation.md`), minutes 2 and 3, and after 7 minutes | 250 | 31.9 / 240, and 24.4 / 165 | Yes |
 
 **The JIT decides as much as the design.** On `04cd71cc`, the p99 at 300 queries/s was 808 ms in minute 4 and 550 ms in minute 13, and
 at 450 queries/s 1,977 and 1,152 ms. 600 queries/s in minute 7 had 8% refused. Heavy queries raised the others' p99 by 2.4 and 2.6
@@ -16,12 +17,40 @@ times, so their isolation has not improved, although they are half as long.
 **Profile at 600 queries/s,** three of 120 workers, in seconds of about 36: compilers 5.2 to 7.6, the query thread 4.0 to 6.2, the
 tunnel 3.5 to 4.0, one kernel worker of the virtual machine up to 10, virtual threads 1.0 to 1.4, request threads 1.1 to 1.3, event
 loops 1.4 to 1.7, stolen 1.1 to 2.0, idle 12 to 15. Wide queries need every worker, so the weakest ones set the limit while a third
-of the cores is idle. The queues of single workers still jump within 2 s, and why was not found. Next to try: let a worker refuse a
-scan that it cannot start soon, which needs no broadcast load, and send wide queries to fewer workers under load.
+of the cores is idle. `load-oscillation.md` has the cause. That build held 450 queries/s (p99 1,152 ms) but not 520 (3,043 ms), had a
+first minute of 618 ms after an import, and a worst p99 of 778 ms while a rack was cut off.
 
 **An import right after the start overloads the cluster.** With 64 sessions importing at once, handshakes on the bulk lane timed out
 after 7 s, the catalog changed its leader four times in 10 s, and one table failed five times, the last with 40003. Nothing was lost,
-and it imported in 1.5 s later. [catalog-overload.md](catalog-overload.md) has the causes. Scale 10 was not run.
+and it imported in 1.5 s later. [catalog-overload.md](catalog-overload.md) has the causes.
+
+## Background work that all workers start together
+
+On `496f2330`, p99 over 10 s at 300 queries/s rose from 300 to 1,511 ms exactly 300 s after a restart, and the idle share fell from 60 to
+22% for 14 s, in virtual threads, data loops and handshakes. That is `compaction-delay`, after which every worker samples 32 footers of each
+of its tables, since the samples are kept only in memory. The sampling is now paced. **That was not run on a fleet,** and the cause is inferred from
+the time and the threads, not from a profile.
+
+## Scale 10
+
+| Run at 60 queries/s | Result | What it showed |
+|---|---|---|
+| First two | 13 to 14% refused; queries with 10 ms of work waited 14 s | The new batch lane was not served while only long queries competed with it. Scale 1 has none |
+| Third | p99 9 s; drill-downs queued up to 6 s for permits | A join emitted more rows than its larger input. **The generator's ids overflowed above scale 1.7,** so all three runs had invalid data |
+| Valid data; wide queries need no permit below 48 MiB a worker | p50 151 ms, p99 19 s, 20 timeouts. No drill-down queued | Two neighbors of a machine that had just been lost were the slowest in 89 of the 107 slowest other queries |
+
+**Roofline.** By the medians of that run, the query threads need 5 cores for dashboards, 5 for drill-downs, 9 for sweeps and 29 for heavy
+queries. At the third of a core that they get, 250 machines supply about 85, so the load should fit. Heavy queries are exactly 1% of the
+traffic, so a p99 of 2 s needs nearly every other query below it, and some heavy ones too. On the idle fleet the two large groupings took 1.5
+and 3.0 s. Not tried yet, in the order of their likely gain:
+
+1. Heavy queries form a convoy: a waiter holds permits on most workers, and the slowest worker's long lane ends each query.
+2. Partial aggregation by 10 million Zipf keys leaves 53% of the rows, and 220 x 249 streams carry them.
+3. `HeapGrowthLimiter` pauses a worker for up to 800 ms about once a minute, so every wide query meets one.
+4. Text keys from a join's build side are interned row by row: 9.5% of the query threads' time, on the invalid data.
+
+The disk was no limit: 2 to 7 MB/s per worker, and no I/O wait. Six of 254 machines were lost in two hours. Three replacements with empty disks
+restored their 24,000 files within 92 s of their start, and the fourth had three quarters by then.
 
 # The runs before `dbed90a`
 
