@@ -49,7 +49,7 @@ and 3.0 s. Not tried yet, in the order of their likely gain:
 3. `HeapGrowthLimiter` pauses a worker for up to 800 ms about once a minute, so every wide query meets one.
 4. Text keys from a join's build side are interned row by row: 9.5% of the query threads' time, on the invalid data.
 
-The disk was no limit: 2 to 7 MB/s per worker, and no I/O wait. Six of 254 machines were lost in two hours. Three replacements with empty disks
+In the first three runs the disk was no limit: 2 to 7 MB/s per worker, and no I/O wait. Six of 254 machines were lost in two hours. Three replacements with empty disks
 restored their 24,000 files within 92 s of their start, and the fourth had three quarters by then.
 
 # The runs before `dbed90a`
