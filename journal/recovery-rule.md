@@ -95,3 +95,16 @@ median of four alternating runs' medians, with their range. The failover rows ar
 
 The one sample of 6.07 s is not explained; the next highest was 1.49 s. It did not recur in 60 further failovers (at most 1.8 s),
 which ran after a late replica had stopped deposing a new leader. [history-checker.md](history-checker.md#suspicions) has a cause that was found later.
+
+## Commit and read latency beside `dbed90a`
+
+Five local workers on an idle 32-core machine, one client, three alternating runs on `4014d63d`. Mean ms per statement: the median run, and the range.
+
+| | `dbed90a` | Now |
+|---|---|---|
+| First 300 one-row `INSERT`s, two series | 22.0 (21.6-24.1); 25.8 (24.1-27.8) | 25.1 (24.7-28.4); 27.5 (26.1-29.5) |
+| `INSERT`s 901 to 1,200 | 17.8 (16.7-18.2) | 16.6 (14.5-18.3) |
+| `CREATE TABLE`s 901 to 1,200 | 6.7 (6.3-8.2) | 7.2 (5.9-7.9) |
+| A small read with both services killed | 3.6 (3.2-5.3) | 1.7 (1.4-2.0) |
+
+The first series alone suggested a slower commit. The second, longer one shows that the difference is in cold code only.

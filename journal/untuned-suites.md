@@ -146,3 +146,10 @@ Fifty further queries looked for slow paths, beside DuckDB 1.5 on the shared mac
 | `user_id IN (SELECT user_id ... WHERE is_download = 1)` | 2.3 | Both sides are shuffled, although only 0.5% of the rows have the flag. Statistics hold no frequencies |
 | Two `count(DISTINCT user_id) FILTER (...)` | 2.0 | One scan per call |
 | Top-N of `avg(integer)` over 2 million groups | 1.9 | A BigDecimal per group, and its conversion to a sort word |
+
+## Clicks again, on `823bae7b`
+
+Five runs side by side, by the same method: 0.67, 0.70 and 0.68 on the default shape, and 0.69 and 0.68 on the random one. Nyala took 103 ms
+and DuckDB 151, against 94 and 114 before, so the better ratio comes from DuckDB's being slower on this machine, not from a gain. Only
+`count_all` exceeded 2x, in all five. **Answering it from the manifests did not change its 12 to 15 ms.** It takes 3 ms under `EXPLAIN ANALYZE`, so
+the time probably belongs to the first statement of a pass; that was not profiled.
