@@ -236,7 +236,15 @@ Scratch scripts, which are not in the repository and were not tested against pla
 | `4272befa` | Data of `115086e`, `dbed90a` and `a36a6b74`, killed with an open write; then one machine returns to its disk of that release | Equal rows, also under filters for NaN |
 | `4272befa` | The freight workload's `baseline` configuration | 10,887 queries, none failed or wrong |
 
+**On separate machines,** `823bae7b` had no violation. Seven clusters of five machines ran the same two schedules, with their roles rotated
+(seeds 9100-9106 and 9200-9206): 49 power losses of one machine and 42 of all, 14 of those during a partition, 51 old or empty disks, 70 partitions
+and 42 freezes. There were 171,605 successful reads and 56,982 acknowledged writes. At least 23,144 statements spilled, 8,150 had a backup scan,
+17,597 used a cached result and 22,616 cached states. Such a run checks no deadline. In the first schedule, each of the 117 calls of over 15 s overlapped
+a power loss and failed with 08006, and the 12 reads with XX001 came within 21 s of a power loss of all machines.
+
 **Changed tests.** The balance test of `FragmentSchedulerTest` had been given files 100 times larger; the former size is tested again for
 all workers but the coordinator. `WebPageTest` turns backup scans off, and sees their notice only in a mocked answer. The TPC tests
 require values, and no longer compare the empty answers and errors of the standard parameters. The catalog's disk tests no longer meet
-snapshots that are started by time. The other changes are as strict as before.
+snapshots that are started by time. The checker times each statement of its undrops and temporary appends, which accepts more than
+timing them together, and is what the docs promise. `WitnessRemovalTest` removes witnesses only once the catalog has found them silent, so it
+no longer covers an earlier removal. The other changes are as strict as before.
