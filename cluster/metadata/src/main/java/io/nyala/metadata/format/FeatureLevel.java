@@ -11,11 +11,14 @@ public final class FeatureLevel {
     /** Adds extensions, file attributes, exact conflict detection and the content digests of load labels. */
     public static final int EXTENSIBLE_FORMATS = 2;
 
+    /** Adds the verification of definitions at commit, and the other changes that docs/formats.md lists for this level. */
+    public static final int VERIFIED_COMMITS = 3;
+
     /** The level of a new cluster, and of one that a release without feature levels has written. */
     public static final int MINIMUM = EXTENSIBLE_FORMATS;
 
     /** The highest level that this release can apply. */
-    public static final int SUPPORTED = EXTENSIBLE_FORMATS;
+    public static final int SUPPORTED = VERIFIED_COMMITS;
 
     private FeatureLevel() {}
 }
