@@ -6,6 +6,7 @@ import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.CatalogRuntime;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.state.CatalogStore;
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -41,7 +42,7 @@ public final class CatalogServer implements AutoCloseable {
     private CatalogServer(CatalogConfig config, RpcTransport transport) throws IOException {
         this.transport = transport;
         Path seedFile = config.dataDirectory().resolve(SEED_FILE_NAME);
-        MetadataState seed = Files.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
+        MetadataState seed = FileLookups.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
         log = new RatisLog(config, transport, store, executor);
         service = new CatalogService(
                 config, new CatalogRuntime(transport, store, log, executor, seed, new SecureRandom(), FenceRule.ALL));
@@ -128,8 +129,9 @@ public final class CatalogServer implements AutoCloseable {
         executor.shutdown();
     }
 
-    private static boolean isInUse(Path dataDirectory) {
-        return Files.exists(dataDirectory.resolve(SEED_FILE_NAME)) || Files.exists(dataDirectory.resolve("raft"));
+    private static boolean isInUse(Path dataDirectory) throws IOException {
+        return FileLookups.exists(dataDirectory.resolve(SEED_FILE_NAME))
+                || FileLookups.exists(dataDirectory.resolve("raft"));
     }
 
     private static void writeSeed(Path dataDirectory, MetadataState state) throws IOException {

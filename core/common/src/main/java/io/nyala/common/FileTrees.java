@@ -13,7 +13,7 @@ public final class FileTrees {
 
     /** Creates directory, unless it exists, so that only its owner can enter it. Missing parents get the usual mode. */
     public static void createPrivateDirectory(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
+        if (!FileLookups.isDirectory(directory)) {
             Files.setPosixFilePermissions(
                     Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
         }
@@ -21,10 +21,7 @@ public final class FileTrees {
 
     /** Deletes root if it exists. Symbolic links are deleted, not followed. */
     public static void deleteTree(Path root) {
-        if (!Files.exists(root)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(root)) {
+        try (Stream<Path> paths = FileLookups.exists(root) ? Files.walk(root) : Stream.empty()) {
             for (Path path : paths.toList().reversed()) {
                 Files.delete(path);
             }

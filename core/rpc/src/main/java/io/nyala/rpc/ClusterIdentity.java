@@ -1,6 +1,7 @@
 package io.nyala.rpc;
 
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
@@ -66,7 +67,7 @@ public final class ClusterIdentity {
     /** Reads the id from the file FILE_NAME in directory, or writes it there as soon as it is known. */
     public void bindDirectory(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
-        if (!Files.exists(file)) {
+        if (!FileLookups.exists(file)) {
             addListener(() -> writeFile(file));
             return;
         }

@@ -9,6 +9,7 @@ import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.service.ReplicatedLog;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -236,11 +237,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     private void startReplica(CatalogService service, PeerFilter peerFilter) throws IOException {
         Path incompleteFile = config.dataDirectory().resolve(INCOMPLETE_FILE_NAME);
-        if (!Files.exists(directory)) {
+        if (!FileLookups.exists(directory)) {
             DurableFiles.replaceFile(incompleteFile, new byte[0]);
         }
         updateSetAsideAlerts();
-        RecoveryState localState = RecoveryState.fromAnswer(false, Files.exists(incompleteFile));
+        RecoveryState localState = RecoveryState.fromAnswer(false, FileLookups.exists(incompleteFile));
         CatalogStateMachine stateMachine = new CatalogStateMachine(
                 store,
                 new SnapshotPolicy(config.snapshotEntryCount(), config.snapshotApplyTime()),

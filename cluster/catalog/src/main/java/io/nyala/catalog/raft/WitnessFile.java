@@ -1,6 +1,7 @@
 package io.nyala.catalog.raft;
 
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -17,7 +18,7 @@ final class WitnessFile {
     /** Ignores a file of another version. */
     WitnessFile(Path dataDirectory) throws IOException {
         file = dataDirectory.resolve("witnesses");
-        String content = Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : "";
+        String content = FileLookups.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : "";
         names = content.startsWith(HEADER) ? content.lines().skip(1).toList() : List.of();
     }
 

@@ -2,6 +2,7 @@ package io.nyala.metadata.store;
 
 import com.google.protobuf.ByteString;
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.state.Delta;
@@ -87,7 +88,7 @@ public final class FileReplicaStorage implements ReplicaStorage {
     @Override
     public Optional<String> readMarker(Marker marker) throws IOException {
         Path file = getMarkerPath(marker);
-        return Files.exists(file) ? Optional.of(Files.readString(file)) : Optional.empty();
+        return FileLookups.exists(file) ? Optional.of(Files.readString(file)) : Optional.empty();
     }
 
     @Override
@@ -181,8 +182,8 @@ public final class FileReplicaStorage implements ReplicaStorage {
                 + delta.externalBlobs().stream().mapToLong(Blob::getSizeBytes).sum();
     }
 
-    private MetadataState readCheckpoint(Map<BlobId, Blob> blobs) {
-        if (!Files.exists(checkpointPath)) {
+    private MetadataState readCheckpoint(Map<BlobId, Blob> blobs) throws IOException {
+        if (!FileLookups.exists(checkpointPath)) {
             return MetadataState.INITIAL;
         }
         try {

@@ -2,6 +2,7 @@ package io.nyala.storage.external;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -30,7 +31,6 @@ import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -120,7 +120,7 @@ public final class ImportServer {
         try {
             movedSources.awaitSettledTree(relativePath);
             Path requested = importDirectory.resolve(relativePath);
-            if (!Files.exists(requested)) {
+            if (!FileLookups.exists(requested)) {
                 return ListImportResponse.getDefaultInstance();
             }
             Path root = requested.toRealPath();

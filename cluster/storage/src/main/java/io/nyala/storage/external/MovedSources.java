@@ -1,6 +1,7 @@
 package io.nyala.storage.external;
 
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -72,7 +73,7 @@ public final class MovedSources {
         this.importDirectory = importDirectory;
         this.services = services;
         stagingDirectory = importDirectory.resolve(".moving-" + services.getLocalName());
-        if (Files.isDirectory(stagingDirectory)) {
+        if (FileLookups.isDirectory(stagingDirectory)) {
             try (DirectoryStream<Path> paths = Files.newDirectoryStream(stagingDirectory, "[0-9]*[0-9]")) {
                 for (Path path : paths) {
                     long writeId = Long.parseLong(String.valueOf(path.getFileName()));
@@ -180,7 +181,7 @@ public final class MovedSources {
             Path takenPath = directory.resolve(Integer.toString(index));
             Path originalPath = importDirectory.resolve(fields.get(HEADER_FIELD_COUNT + index));
             try {
-                if (Files.exists(takenPath, LinkOption.NOFOLLOW_LINKS)) {
+                if (FileLookups.exists(takenPath, LinkOption.NOFOLLOW_LINKS)) {
                     Files.createDirectories(Objects.requireNonNull(originalPath.getParent()));
                     Files.move(takenPath, originalPath);
                 }
@@ -197,8 +198,9 @@ public final class MovedSources {
     /** A crash may have left directory without the file, in which case no source has been taken. */
     private static List<String> readPathsFile(Path directory) throws IOException {
         Path file = directory.resolve(PATHS_FILE_NAME);
-        List<String> fields =
-                Files.exists(file) ? List.of(Files.readString(file).split("\0", -1)) : List.of(FORMAT_VERSION, "");
+        List<String> fields = FileLookups.exists(file)
+                ? List.of(Files.readString(file).split("\0", -1))
+                : List.of(FORMAT_VERSION, "");
         if (!fields.getFirst().equals(FORMAT_VERSION)) {
             throw new IOException("%s has format version %s, and this build reads version %s"
                     .formatted(file, fields.getFirst(), FORMAT_VERSION));

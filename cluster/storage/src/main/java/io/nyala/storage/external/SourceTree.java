@@ -1,5 +1,6 @@
 package io.nyala.storage.external;
 
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
@@ -74,7 +75,7 @@ public final class SourceTree {
                     return false;
                 } else if (options.contains(FileVisitOption.FOLLOW_LINKS)
                         && Files.isSymbolicLink(path)
-                        && Files.exists(path)) {
+                        && FileLookups.exists(path)) {
                     TableFormats.checkAncestors(path);
                 }
                 return true;

@@ -1,8 +1,10 @@
 package io.nyala.storage.external;
 
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,24 +37,27 @@ final class TableFormats {
     }
 
     private static @Nullable String describeFormat(Path directory) throws IOException {
-        if (Files.exists(directory.resolve("_delta_log"))) {
+        if (FileLookups.exists(directory.resolve("_delta_log"))) {
             return "a Delta Lake table";
-        } else if (Files.exists(directory.resolve(".hoodie"))
-                || Files.exists(directory.resolve(".hoodie_partition_metadata"))) {
+        } else if (FileLookups.exists(directory.resolve(".hoodie"))
+                || FileLookups.exists(directory.resolve(".hoodie_partition_metadata"))) {
             return "an Apache Hudi table";
-        } else if (Files.exists(directory.resolve("_spark_metadata"))) {
+        } else if (FileLookups.exists(directory.resolve("_spark_metadata"))) {
             return "the output of Spark Structured Streaming";
         }
         return hasIcebergMetadata(directory.resolve("metadata")) ? "an Apache Iceberg table" : null;
     }
 
     private static boolean hasIcebergMetadata(Path directory) throws IOException {
-        if (!Files.isDirectory(directory) || !Files.isReadable(directory)) {
+        if (!FileLookups.isDirectory(directory)) {
             return false;
         }
         try (DirectoryStream<Path> files =
                 Files.newDirectoryStream(directory, "{*.metadata.json,*.metadata.json.gz,version-hint.text}")) {
             return files.iterator().hasNext();
+        } catch (AccessDeniedException _) {
+            // A directory of this name beside an ancestor of the tree may belong to another user.
+            return false;
         }
     }
 }

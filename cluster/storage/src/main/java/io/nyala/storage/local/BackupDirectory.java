@@ -1,6 +1,7 @@
 package io.nyala.storage.local;
 
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
@@ -30,8 +31,8 @@ public record BackupDirectory(Path root) {
 
     /** Opens root, and creates it if it is absent or empty. Only its owner may enter it, as it holds password verifiers. */
     public static BackupDirectory createDirectory(Path root) throws IOException {
-        if (!Files.exists(root)
-                || (Files.isDirectory(root) && listChildren(root).isEmpty())) {
+        if (!FileLookups.exists(root)
+                || (FileLookups.isDirectory(root) && listChildren(root).isEmpty())) {
             Files.setPosixFilePermissions(Files.createDirectories(root), PosixFilePermissions.fromString("rwx------"));
             DurableFiles.replaceFile(
                     root.resolve(VERSION_FILE_NAME), (FORMAT_VERSION + "\n").getBytes(StandardCharsets.UTF_8));
@@ -47,7 +48,7 @@ public record BackupDirectory(Path root) {
     /** Throws unless root is a backup directory of a known format. */
     public static BackupDirectory openDirectory(Path root) throws IOException {
         Path versionFile = root.resolve(VERSION_FILE_NAME);
-        if (!Files.exists(versionFile)) {
+        if (!FileLookups.exists(versionFile)) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, root + " is not a backup directory, or is not accessible")
                     .withHint(
                             "Every worker must reach the directory under the same path, and run as the user that owns it.");

@@ -2,6 +2,7 @@ package io.nyala.storage.local;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.file.FileIds;
@@ -73,7 +74,8 @@ public final class ReplicaDirectory {
     public long claimForCluster(long clusterId) throws IOException {
 
         String prefix = clusterId + " ";
-        String owner = Files.exists(ownerFile) ? Files.readString(ownerFile).strip() : "";
+        String owner =
+                FileLookups.exists(ownerFile) ? Files.readString(ownerFile).strip() : "";
         if (!owner.startsWith(prefix)) {
             owner = prefix + initialEndWriteId;
             DurableFiles.replaceFile(ownerFile, (owner + "\n").getBytes(StandardCharsets.UTF_8));
@@ -211,7 +213,7 @@ public final class ReplicaDirectory {
 
     private static void checkFormatVersion(Path root) throws IOException {
         Path versionFile = root.resolve("format-version");
-        if (!Files.exists(versionFile)) {
+        if (!FileLookups.exists(versionFile)) {
             DurableFiles.replaceFile(versionFile, (FORMAT_VERSION + "\n").getBytes(StandardCharsets.UTF_8));
             DurableFiles.syncPath(root.resolve(".."));
         }

@@ -2,6 +2,7 @@ package io.nyala.storage.transfer;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.rpc.Lane;
@@ -54,7 +55,7 @@ public final class RestoreSource {
     public static void serveSource(Path catalogDataDirectory, RpcTransport transport) throws IOException {
         Path file = catalogDataDirectory.resolve(FILE_NAME);
         RestoreSourceResponse response = RestoreSourceResponse.newBuilder()
-                .setDirectory(Files.exists(file) ? Files.readString(file).replaceFirst("\n$", "") : "")
+                .setDirectory(FileLookups.exists(file) ? Files.readString(file).replaceFirst("\n$", "") : "")
                 .build();
         transport.registerHandler(ClusterServices.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
     }

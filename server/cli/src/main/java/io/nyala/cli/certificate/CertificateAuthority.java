@@ -1,6 +1,7 @@
 package io.nyala.cli.certificate;
 
 import io.netty.util.NetUtil;
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.config.TlsConfig;
@@ -75,12 +76,12 @@ public final class CertificateAuthority {
         if (name.equals(AUTHORITY_NAME) || !name.matches("\\w[\\w.:-]*")) {
             throw createError("\"" + name + "\" cannot be the name of a certificate's files; pass another --name");
         }
-        if (Files.exists(files.privateKeyFile())) {
+        if (FileLookups.exists(files.privateKeyFile())) {
             throw createError(files.privateKeyFile() + " already exists; delete it to replace the certificate");
         }
         try {
             TlsConfig authorityFiles = getFiles(AUTHORITY_NAME);
-            if (!Files.exists(authorityFiles.certificateFile())) {
+            if (!FileLookups.exists(authorityFiles.certificateFile())) {
                 createAuthority(authorityFiles);
             }
             X509CertificateHolder authority = readPem(authorityFiles.certificateFile(), X509CertificateHolder.class);

@@ -3,11 +3,13 @@ package io.nyala.cli.cluster;
 import io.nyala.cli.certificate.CertificateAuthority;
 import io.nyala.cli.certificate.SecretFiles;
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NetworkConfig;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.rpc.config.TlsConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,8 +40,8 @@ public final class ClusterDirectory {
         return root;
     }
 
-    public boolean hasCluster() {
-        return Files.exists(getSpecFile());
+    public boolean hasCluster() throws IOException {
+        return FileLookups.exists(getSpecFile());
     }
 
     public ClusterSpec readSpec() throws IOException {
@@ -101,8 +103,12 @@ public final class ClusterDirectory {
     }
 
     public Optional<TlsConfig> findTlsFiles() {
-        return Optional.of(getAuthority().getFiles(CERTIFICATE_NAME))
-                .filter(files -> Files.exists(files.certificateFile()));
+        TlsConfig files = getAuthority().getFiles(CERTIFICATE_NAME);
+        try {
+            return FileLookups.exists(files.certificateFile()) ? Optional.of(files) : Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     Path getRunFile(NodeSpec node, String extension) {
@@ -117,7 +123,7 @@ public final class ClusterDirectory {
             Files.createDirectories(getImportDirectory(worker));
         }
         for (Path file : List.of(getSecretFile(), getAdminPasswordFile())) {
-            if (!Files.exists(file)) {
+            if (!FileLookups.exists(file)) {
                 SecretFiles.writeRandomSecret(file);
             }
         }

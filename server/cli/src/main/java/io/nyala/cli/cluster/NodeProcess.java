@@ -1,6 +1,7 @@
 package io.nyala.cli.cluster;
 
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.PortReservation;
 import io.nyala.common.SqlState;
@@ -39,7 +40,7 @@ public final class NodeProcess {
     /** Returns the process if it runs or is paused. Its command line rules out a reused pid and a zombie. */
     public Optional<ProcessHandle> findProcess() throws IOException {
         Path pidFile = directory.getRunFile(node, "pid");
-        if (!Files.exists(pidFile)) {
+        if (!FileLookups.exists(pidFile)) {
             return Optional.empty();
         }
         String configFile = directory.getRunFile(node, "conf").toRealPath().toString();

@@ -2,6 +2,7 @@ package io.nyala.cli.export;
 
 import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -61,7 +62,7 @@ public final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
-        if (Files.exists(root)) {
+        if (FileLookups.exists(root)) {
             throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, root + " already exists");
         }
         Path parent = Files.createDirectories(

@@ -1,5 +1,6 @@
 package io.nyala.cli.load;
 
+import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ChannelInput;
@@ -40,7 +41,7 @@ record InputFile(
             "(?i)(\\.(7z|arrow|avro|bz2|feather|jsonl?|ndjson|ods|orc|tar|tgz|xls[bmx]?|xz|zip))(\\.gz|\\.zst)?$");
 
     static List<InputFile> listFiles(Path root, boolean skipsHiddenFiles) throws IOException {
-        if (!Files.exists(root)) {
+        if (!FileLookups.exists(root)) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + root + "\" does not exist");
         }
         List<InputFile> files = new ArrayList<>();

@@ -1,0 +1,30 @@
+package io.nyala.common;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
+
+/** Replaces Files.exists and Files.isDirectory, which return false after any I/O error. These methods throw it. */
+public final class FileLookups {
+    private FileLookups() {}
+
+    public static boolean exists(Path path, LinkOption... options) throws IOException {
+        return findAttributes(path, options).isPresent();
+    }
+
+    public static boolean isDirectory(Path path) throws IOException {
+        return findAttributes(path).filter(BasicFileAttributes::isDirectory).isPresent();
+    }
+
+    private static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options) throws IOException {
+        try {
+            return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, options));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
+    }
+}
