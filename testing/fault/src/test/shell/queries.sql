@@ -17,3 +17,12 @@ SELECT attname, format_type(atttypid, atttypmod), attnotnull FROM pg_attribute W
 SELECT tablename, tableowner FROM pg_tables WHERE schemaname = 'freight' ORDER BY 1
 SELECT rolname, rolsuper, rolcanlogin FROM pg_roles WHERE rolname IN ('admin', 'analysts', 'kim', 'lee') ORDER BY 1
 SELECT * FROM merged ORDER BY id
+SELECT * FROM packages ORDER BY id
+SELECT obj_description('packages'::regclass, 'pg_class'), col_description('packages'::regclass, 2), has_load_label('packages', 'tuesday')
+SELECT defaclacl FROM pg_default_acl
+SELECT * FROM late_packages ORDER BY id
+SELECT * FROM unshipped ORDER BY id
+SELECT name, lifecycle FROM all_nodes ORDER BY name
+SELECT sum(row_count) FROM all_files WHERE table_name = 'packages'
+SELECT DISTINCT usename FROM all_sessions
+SELECT relkind FROM all_classes WHERE relname = 'packages'

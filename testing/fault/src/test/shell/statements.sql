@@ -78,3 +78,27 @@ ALTER TABLE merged DROP PARTITION (day <= 2, region = 'north');
 INSERT OVERWRITE merged SELECT sum(id), region, day FROM merged WHERE day = 3 GROUP BY region, day;
 TRUNCATE truncated;
 COMMIT;
+
+-- Nested types, comments, a sort order, default privileges, changed rows, and views that depend on the grammar, on the
+-- session and on system tables.
+CREATE TABLE packages (id integer, size struct(width integer, height integer), tags map(text, integer), details jsonb, at timestamptz)
+    SORT BY (id);
+INSERT INTO packages
+SELECT i, ROW(i, 2 * i), map(ARRAY['a', 'b'], ARRAY[i, -i]), ('{"b": 1, "a": ' || i || '}')::jsonb, TIMESTAMPTZ '2026-01-01 00:00+00' + i * INTERVAL '4 hours'
+FROM generate_series(1, 6) AS series (i);
+UPDATE packages SET details = 'null' WHERE id = 2;
+DELETE FROM packages WHERE id = 3;
+COMMENT ON TABLE packages IS 'One row per package';
+COMMENT ON COLUMN packages.size IS 'Centimetres';
+ALTER DEFAULT PRIVILEGES IN SCHEMA freight GRANT SELECT ON TABLES TO lee;
+SET TIME ZONE 'America/New_York';
+CREATE VIEW late_packages AS SELECT id FROM packages WHERE at >= '2026-01-01 10:00';
+RESET TIME ZONE;
+CREATE VIEW unshipped AS SELECT id FROM packages ANTI JOIN freight.renamed USING (id);
+CREATE VIEW all_nodes AS SELECT * FROM system.nodes;
+CREATE VIEW all_files AS SELECT * FROM system.files;
+CREATE VIEW all_sessions AS SELECT * FROM pg_stat_activity;
+CREATE VIEW all_classes AS SELECT * FROM pg_class;
+SET load_label = 'tuesday';
+INSERT INTO packages (id) VALUES (7);
+RESET load_label;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.catalog.CatalogServer;
+import io.nyala.cli.backup.BackupReader;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.cli.cluster.ClusterSpec;
 import io.nyala.cli.cluster.NodeSpec;
@@ -28,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
@@ -66,13 +68,14 @@ class ReleasedDataTest {
             throws IOException, SQLException {
         extractArchive(archive, root);
         deleteOtherMetadata(root, source);
-        List<Path> linkedReplicas = source == MetadataSource.ALL_NODES ? linkReplicas(root) : List.of();
+        boolean hasLinkedReplicas = source == MetadataSource.ALL_NODES && hasEarlyImports(archive);
+        List<Path> linkedReplicas = hasLinkedReplicas ? linkReplicas(root) : List.of();
         try (LocalCluster cluster = startOnFreePorts(root)) {
             try (Connection connection = cluster.openConnection(0)) {
                 LocalCluster.executeSql(connection, "SET TIME ZONE 'UTC'");
                 checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
             }
-            if (source == MetadataSource.ALL_NODES) {
+            if (hasLinkedReplicas) {
                 waitUntilEachFileHasACopy(cluster, linkedReplicas);
             }
             try (Connection kim = DriverManager.getConnection(cluster.getJdbcUrl(1), "kim", "password of kim")) {
@@ -89,11 +92,19 @@ class ReleasedDataTest {
             assertThat(cluster.executeSql(2, "SELECT count(weight_kg) FROM freight.heavy"))
                     .containsExactly(List.of("5"));
 
-            checkImportOfNewFiles(cluster);
+            checkImportOfNewFiles(cluster, archive);
             assertThat(cluster.readLog("catalog-1").contains("recovering from that worker"))
                     .as("whether the catalog needed the workers, as it would if its log had replayed differently")
                     .isEqualTo(source == MetadataSource.WORKERS);
         }
+    }
+
+    /**
+     * Whether the release neither copied nor recorded the files that it imported. The archives of later releases hold the
+     * imported source, which IMPORT NEW FILES must skip.
+     */
+    private static boolean hasEarlyImports(Path archive) {
+        return Set.of("115086e.zip", "dbed90a.zip").contains(archive.getFileName().toString());
     }
 
     /** Gives every replica a second hard link, as the import of a tree that all workers had did. */
@@ -123,9 +134,10 @@ class ReleasedDataTest {
         }
     }
 
-    private static void checkImportOfNewFiles(LocalCluster cluster) throws IOException, SQLException {
+    private static void checkImportOfNewFiles(LocalCluster cluster, Path archive) throws IOException, SQLException {
         String importNew = "ALTER TABLE readings IMPORT NEW FILES FROM 'readings'";
-        for (String day : List.of("2026-03-01", "2026-03-02")) {
+        boolean hasImportRecord = !hasEarlyImports(archive);
+        for (String day : hasImportRecord ? List.of("2026-03-02") : List.of("2026-03-01", "2026-03-02")) {
             Path directory = Files.createDirectories(
                     cluster.getImportDirectory("worker-1").resolve("readings/day=" + day));
             try (BatchFileWriter writer = new BatchFileWriter(
@@ -134,9 +146,11 @@ class ReleasedDataTest {
                 writer.finishFile();
             }
         }
-        assertThatThrownBy(() -> cluster.executeSql(0, importNew)).hasMessageContaining("did not record imports");
-        cluster.executeSql(0, "ALTER TABLE readings IMPORT FILES FROM 'readings/day=2026-03-01' (RECORD_ONLY)");
-        cluster.executeSql(0, importNew + " (ALL_RECORDED)");
+        if (!hasImportRecord) {
+            assertThatThrownBy(() -> cluster.executeSql(0, importNew)).hasMessageContaining("did not record imports");
+            cluster.executeSql(0, "ALTER TABLE readings IMPORT FILES FROM 'readings/day=2026-03-01' (RECORD_ONLY)");
+            cluster.executeSql(0, importNew + " (ALL_RECORDED)");
+        }
         cluster.executeSql(1, importNew);
         assertThat(cluster.executeSql(2, "SELECT count(*) FROM readings GROUP BY day ORDER BY day"))
                 .containsExactly(List.of("3"), List.of("1"));
@@ -181,7 +195,7 @@ class ReleasedDataTest {
             }
         }
         if (source == MetadataSource.BACKUP) {
-            CatalogServer.restoreStorage(catalogDirectory, root.resolve("catalog.backup"));
+            BackupReader.openBackup(root.resolve("catalog.backup"), null).seedCatalog(catalogDirectory.getParent());
         }
     }
 
