@@ -104,7 +104,8 @@ class ReleasedDataTest {
      * imported source, which IMPORT NEW FILES must skip.
      */
     private static boolean hasEarlyImports(Path archive) {
-        return Set.of("115086e.zip", "dbed90a.zip").contains(archive.getFileName().toString());
+        return Set.of("115086e.zip", "dbed90a.zip")
+                .contains(archive.getFileName().toString());
     }
 
     /** Gives every replica a second hard link, as the import of a tree that all workers had did. */
