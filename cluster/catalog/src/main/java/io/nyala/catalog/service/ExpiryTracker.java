@@ -9,7 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 
 /**
@@ -29,15 +29,15 @@ final class ExpiryTracker {
         this.clock = clock;
     }
 
-    /** Returns the highest version up to maxVersion whose retired files may be deleted now, or empty if there is none. */
+    /** Returns the highest version up to maxVersion whose files and undo entries may be deleted now, or empty if there is none. */
     OptionalLong findPurgeVersion(MetadataState state, long maxVersion) {
-        NavigableMap<Long, ?> retirements = state.getRetirements();
-        if (retirements.isEmpty()) {
+        NavigableSet<Long> versions = state.getExpiringVersions();
+        if (versions.isEmpty()) {
             return OptionalLong.empty();
         }
-        retirementSamples.removeIf(sample -> sample.version() < retirements.firstKey());
-        if (retirementSamples.isEmpty() || retirementSamples.getLast().version() < retirements.lastKey()) {
-            retirementSamples.add(new Sample(clock.getNanos(), retirements.lastKey()));
+        retirementSamples.removeIf(sample -> sample.version() < versions.first());
+        if (retirementSamples.isEmpty() || retirementSamples.getLast().version() < versions.last()) {
+            retirementSamples.add(new Sample(clock.getNanos(), versions.last()));
         }
         return retirementSamples.stream()
                 .takeWhile(sample -> clock.getNanos() - sample.nanos()

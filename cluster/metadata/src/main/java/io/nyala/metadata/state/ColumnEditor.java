@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.TypeWidening;
 import io.nyala.metadata.relation.Relation;
@@ -137,9 +138,12 @@ final class ColumnEditor {
     }
 
     private void setColumns(List<Column> columns) {
-        state.undoLog = state.undoLog.addEntry(
-                state.version,
-                new UndoLog.Entry(UndoLog.Kind.COLUMNS_CHANGED, table.getId(), List.of(table.definitionBlob)));
+        // A read of an earlier version needs neither the comments nor the definitions within one commit.
+        if (!state.undoLog.hasEntry(state.version, UndoLog.Kind.COLUMNS_CHANGED, table.getId())) {
+            Blob previous = definition.withoutComments().encode();
+            state.undoLog = state.undoLog.addEntry(
+                    state.version, new UndoLog.Entry(UndoLog.Kind.COLUMNS_CHANGED, table.getId(), List.of(previous)));
+        }
         state.putRelation(table.withDefinition(definition.withColumns(columns)));
     }
 

@@ -36,10 +36,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -198,9 +201,12 @@ public final class MetadataState implements MetadataSnapshot {
         return openWrites;
     }
 
-    /** Returns the versions whose removed files or replicas have no deletion record yet. */
-    public NavigableMap<Long, ?> getRetirements() {
-        return retirements;
+    /** Returns the first and the last version that has retirements or undo entries, which a PurgeRetired removes. */
+    public NavigableSet<Long> getExpiringVersions() {
+        return Stream.of(retirements, undoLog.entriesByVersion())
+                .filter(byVersion -> !byVersion.isEmpty())
+                .flatMap(byVersion -> Stream.of(byVersion.firstKey(), byVersion.lastKey()))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Returns the version above minVersion that applied commitId, or empty if there is none. */

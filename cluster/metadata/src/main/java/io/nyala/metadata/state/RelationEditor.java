@@ -14,7 +14,9 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,7 @@ record RelationEditor(MetadataState state) {
         if (!members.isEmpty() && !change.cascade()) {
             throw createDropError("schema " + schema.name(), members.getFirst());
         }
-        members.forEach(this::dropWithDependents);
+        dropWithDependents(members);
         state.schemas = state.schemas.minus(schema.id());
         state.schemaIdsByName = state.schemaIdsByName.minus(schema.name());
         state.grants = state.grants.minus(schema.id());
@@ -123,7 +125,7 @@ record RelationEditor(MetadataState state) {
     void dropRelation(Change.DropRelation change) {
         Relation relation = state.requireRelation(change.relationId());
         dropDependentViews(relation, 0, change.cascade(), describeRelation(relation));
-        dropWithDependents(relation);
+        removeRelation(relation);
     }
 
     void renameRelation(Change.RenameRelation change) {
@@ -195,7 +197,7 @@ record RelationEditor(MetadataState state) {
         if (!dependents.isEmpty() && !cascade) {
             throw createDropError(objectDescription, dependents.getFirst());
         }
-        dependents.forEach(this::dropWithDependents);
+        dropWithDependents(dependents);
     }
 
     private void recordCreation(int tableId) {
@@ -203,7 +205,30 @@ record RelationEditor(MetadataState state) {
                 state.undoLog.addEntry(state.version, new UndoLog.Entry(UndoLog.Kind.CREATED, tableId, List.of()));
     }
 
-    private void dropWithDependents(Relation relation) {
+    /** Does not recurse, since a chain of views can have any length. */
+    private void dropWithDependents(List<? extends Relation> relations) {
+        if (relations.isEmpty()) {
+            return;
+        }
+        Map<Integer, List<ViewMetadata>> dependentsById = new HashMap<>();
+        for (ViewMetadata view : state.views.values()) {
+            for (ViewDefinition.Dependency dependency : view.getDefinition().dependencies()) {
+                dependentsById
+                        .computeIfAbsent(dependency.relationId(), _ -> new ArrayList<>())
+                        .add(view);
+            }
+        }
+        Deque<Relation> pendingRelations = new ArrayDeque<>(relations);
+        while (!pendingRelations.isEmpty()) {
+            Relation relation = pendingRelations.remove();
+            if (state.relations.containsKey(relation.getId())) {
+                removeRelation(relation);
+                pendingRelations.addAll(dependentsById.getOrDefault(relation.getId(), List.of()));
+            }
+        }
+    }
+
+    private void removeRelation(Relation relation) {
         if (relation instanceof TableState table && !table.isTemporary()) {
             state.undoLog = state.undoLog.addEntry(
                     state.version,
@@ -220,7 +245,6 @@ record RelationEditor(MetadataState state) {
             state.retireManifests(table.manifestList.blobs(), List.of());
             state.importedFiles = state.importedFiles.minus(table.getId());
         }
-        findDependentViews(relation, 0).forEach(this::dropWithDependents);
     }
 
     private List<ViewMetadata> findDependentViews(Relation relation, int columnId) {

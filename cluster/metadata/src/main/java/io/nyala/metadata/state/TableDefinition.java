@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import com.google.protobuf.ByteString;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
@@ -63,5 +64,11 @@ record TableDefinition(
 
     TableDefinition withExtensions(Extensions newExtensions) {
         return new TableDefinition(columns, partitionColumnIds, nextColumnId, statistics, newExtensions);
+    }
+
+    TableDefinition withoutComments() {
+        Map<Integer, ByteString> valuesByTag = new HashMap<>(extensions.valuesByTag());
+        valuesByTag.keySet().removeIf(tag -> tag < 0);
+        return withExtensions(new Extensions(valuesByTag));
     }
 }

@@ -30,7 +30,7 @@ record UndoLog(
         DROPPED,
         /** The blobs are manifests. */
         FILES_REMOVED,
-        /** The blob is the previous TableDefinition. */
+        /** The blob is the TableDefinition before the commit, without comments. */
         COLUMNS_CHANGED
     }
 
@@ -74,6 +74,11 @@ record UndoLog(
         commitTimes.chunks().forEach(action);
         closedWrites.chunks().forEach(action);
         entriesByVersion.values().forEach(entries -> entries.forEach(entry -> entry.blobs.forEach(action)));
+    }
+
+    boolean hasEntry(long version, Kind kind, int tableId) {
+        return entriesByVersion.getOrDefault(version, List.of()).stream()
+                .anyMatch(entry -> entry.kind == kind && entry.tableId == tableId);
     }
 
     UndoLog addEntry(long version, Entry entry) {
