@@ -10,14 +10,18 @@ import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -81,9 +85,32 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     /** Whether every follower has answered this leader within RESPONSIVE_MILLIS. */
     boolean areFollowersResponsive() {
-        return !followers.isEmpty()
-                && followers.values().stream()
-                        .allMatch(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < RESPONSIVE_MILLIS);
+        return !followers.isEmpty() && countResponsiveFollowers() == followers.size();
+    }
+
+    /** Whether this leader and the followers that have answered it within RESPONSIVE_MILLIS are a majority. */
+    boolean isMajorityResponsive() {
+        return countResponsiveFollowers() >= addresses.size() / 2;
+    }
+
+    /** Returns whether this leader and the followers that accept it in term after this call are a majority. */
+    CompletableFuture<Boolean> confirmTerm(long term, Function<RaftPeerId, RaftRpcRequestProto> headerFactory) {
+        int requiredCount = addresses.size() / 2;
+        if (requiredCount == 0) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        AtomicInteger acceptedCount = new AtomicInteger();
+        CompletableFuture.allOf(followers.values().stream()
+                        .map(follower -> sendHeartbeat(headerFactory.apply(follower.getId()), term, follower)
+                                .thenAccept(isAccepted -> {
+                                    if (isAccepted && acceptedCount.incrementAndGet() == requiredCount) {
+                                        result.complete(true);
+                                    }
+                                }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> result.complete(false));
+        return result;
     }
 
     @Override
@@ -102,11 +129,15 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         FollowerInfo follower =
                 followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        // Ratis's appender has one request in flight, so a transfer or an fsync that exceeds the election timeout would
+        // end the leadership.
         Registration heartbeatTimer = follower == null || request.getEntriesCount() == 0
                 ? () -> {}
                 : transport
                         .getControlLoop()
-                        .scheduleRepeating(HEARTBEAT_INTERVAL, () -> sendHeartbeat(request, follower));
+                        .scheduleRepeating(
+                                HEARTBEAT_INTERVAL,
+                                () -> sendHeartbeat(request.getServerRequest(), request.getLeaderTerm(), follower));
         AppendEntriesReplyProto reply;
         try (heartbeatTimer) {
             reply = AppendEntriesReplyProto.parseFrom(
@@ -181,23 +212,44 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     public void close() {}
 
     /**
-     * Ratis's appender has one request in flight, so a transfer or an fsync that exceeds the election timeout would end
-     * the leadership. This heartbeat names no entry, and so changes neither the follower's log nor its commit index.
+     * Returns whether the follower still accepts the leader of term. The heartbeat names no entry, and so changes neither
+     * the follower's log nor its commit index.
      */
-    private void sendHeartbeat(AppendEntriesRequestProto pendingRequest, FollowerInfo follower) {
-        AppendEntriesRequestProto heartbeat = pendingRequest.toBuilder()
-                .clearEntries()
-                .clearPreviousLog()
+    private CompletableFuture<Boolean> sendHeartbeat(RaftRpcRequestProto header, long term, FollowerInfo follower) {
+        AppendEntriesRequestProto heartbeat = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderTerm(term)
                 .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                 .build();
-        transport
+        return transport
                 .getConnection(Objects.requireNonNull(addresses.get(follower.getId())), Lane.CONTROL)
                 .request(
                         RaftMessages.APPEND_ENTRIES,
                         Unpooled.wrappedBuffer(heartbeat.toByteArray()),
                         ByteBufUtil::getBytes,
                         REQUEST_TIMEOUT)
-                .thenRun(follower::updateLastRpcResponseTime);
+                .handle((reply, error) -> {
+                    boolean isAccepted = error == null && acceptsLeader(reply);
+                    if (isAccepted) {
+                        follower.updateLastRpcResponseTime();
+                    }
+                    return isAccepted;
+                });
+    }
+
+    private static boolean acceptsLeader(byte[] reply) {
+        try {
+            return AppendEntriesReplyProto.parseFrom(reply).getResult()
+                    != AppendEntriesReplyProto.AppendResult.NOT_LEADER;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private long countResponsiveFollowers() {
+        return followers.values().stream()
+                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < RESPONSIVE_MILLIS)
+                .count();
     }
 
     private byte[] sendRequest(int messageType, RaftRpcRequestProto header, MessageLite request) throws IOException {

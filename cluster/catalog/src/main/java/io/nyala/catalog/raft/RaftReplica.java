@@ -10,6 +10,7 @@ import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.ServerFactory;
@@ -50,9 +52,14 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server on one directory, behind its VotingBarrier. Thread-safe. */
 final class RaftReplica implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
+    private static final long STEP_DOWN_TIMEOUT_MILLIS = 10_000;
     private static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("nyala-catalog".getBytes(StandardCharsets.UTF_8)));
     private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
@@ -171,14 +178,49 @@ final class RaftReplica implements Closeable {
         if (division.getInfo().getCurrentTerm() < barrier.getTerm()) {
             // A vote request is the only way to raise the term of a Ratis server. Nobody counts the answer.
             RaftPeerId otherId = getPeerId(server.getId().equals(getPeerId(0)) ? 1 : 0);
-            RaftRpcRequestProto.Builder header = RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(otherId.toByteString())
-                    .setReplyId(server.getId().toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID));
             server.requestVote(RequestVoteRequestProto.newBuilder()
-                    .setServerRequest(header)
+                    .setServerRequest(createHeader(otherId, server.getId()))
                     .setCandidateTerm(barrier.getTerm())
                     .build());
+        }
+    }
+
+    /**
+     * Completes once the state machine has every entry that any leader committed before this call. Ratis's read confirms
+     * the leadership only once per commit index, and joins a confirmation that began earlier, so it serves only to wait
+     * for the state machine.
+     */
+    CompletableFuture<?> awaitLinearizableRead() {
+        long term = getLeaderTerm();
+        if (term == 0) {
+            throw createLeadershipError(null);
+        }
+        return link.confirmTerm(term, followerId -> createHeader(server.getId(), followerId))
+                .thenCompose(isConfirmed -> isConfirmed
+                        ? submitRequest(RaftClientRequest.readRequestType(), new byte[0])
+                        : CompletableFuture.failedFuture(createLeadershipError(null)))
+                .thenRun(() -> {
+                    if (getLeaderTerm() != term) {
+                        throw createLeadershipError(null);
+                    }
+                });
+    }
+
+    /** Steps down if no majority answers. Ratis checks that only while no request arrives. Call repeatedly. */
+    void checkLeadership() {
+        if (getLeaderTerm() != 0 && !link.isMajorityResponsive()) {
+            stepDown("no majority of the replicas answers");
+        }
+    }
+
+    /** Returns before this replica has become a follower. */
+    void stepDown(String reason) {
+        LOG.warn("Giving up the leadership of term {}: {}", division.getInfo().getCurrentTerm(), reason);
+        try {
+            server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), null, STEP_DOWN_TIMEOUT_MILLIS));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -286,13 +328,23 @@ final class RaftReplica implements Closeable {
 
     private static ByteBuffer readContent(RaftClientReply reply) {
         if (!reply.isSuccess()) {
-            throw new NyalaException(
-                    SqlState.CONNECTION_FAILURE,
-                    "the catalog replica has lost its leadership or is overloaded",
-                    reply.getException());
+            throw createLeadershipError(reply.getException());
         }
         Message message = reply.getMessage() == null ? Message.EMPTY : reply.getMessage();
         return message.getContent().asReadOnlyByteBuffer();
+    }
+
+    private static NyalaException createLeadershipError(@Nullable Throwable cause) {
+        return new NyalaException(
+                SqlState.CONNECTION_FAILURE, "the catalog replica has lost its leadership or is overloaded", cause);
+    }
+
+    private static RaftRpcRequestProto createHeader(RaftPeerId senderId, RaftPeerId receiverId) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(senderId.toByteString())
+                .setReplyId(receiverId.toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID))
+                .build();
     }
 
     private static RaftPeerId getPeerId(int replicaIndex) {

@@ -121,8 +121,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     @Override
     public CompletableFuture<Void> awaitLinearizableRead() {
-        return CompletableFuture.supplyAsync(
-                        () -> getReplica().submitRequest(RaftClientRequest.readRequestType(), new byte[0]), executor)
+        return CompletableFuture.supplyAsync(() -> getReplica().awaitLinearizableRead(), executor)
                 .thenCompose(Function.identity())
                 .thenAccept(_ -> {});
     }
@@ -279,6 +278,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     startNanos = System.nanoTime();
                     continue;
                 }
+                current.checkLeadership();
                 current.compactLog();
                 boolean waitedForPeers = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos();
                 Map<String, ReplicaStatus> statuses =
