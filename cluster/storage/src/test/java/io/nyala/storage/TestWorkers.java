@@ -148,6 +148,14 @@ public final class TestWorkers implements AutoCloseable {
         startWorker(name);
     }
 
+    /** Overwrites the replicas of fileId on holderNames with zeros, and keeps their size. */
+    public void corruptFile(long fileId, String... holderNames) {
+        for (String name : holderNames) {
+            Path path = getWorker(name).directory.getPath(fileId);
+            callUnchecked(() -> Files.write(path, new byte[(int) Files.size(path)]));
+        }
+    }
+
     /** Runs hook when the next commit arrives through a worker, before that commit is applied. */
     public void addCommitHook(Runnable hook) {
         commitHooks.add(hook);

@@ -8,6 +8,9 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Optional;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -43,13 +46,29 @@ final class NodeCommand {
             if (state.equals("alive")) {
                 setLifecycle(connection, name, "draining");
                 handover.awaitCompletion("Draining " + name);
+            } else {
+                System.out.println("Verifying the other replicas of the files of " + name + ".");
             }
-            setLifecycle(connection, name, "removed");
+            handover.awaitProgress(() -> tryRemoval(connection, name));
             System.out.println("Removed " + name + ".");
             if (!state.equals("alive")) {
                 System.out.println(
                         "If half or more of the witnesses are lost, sync writes resume only after \"nyala recover --powered-off\".");
             }
+        }
+    }
+
+    /** Returns what the draining worker has yet to hand over, or empty once it is removed. */
+    private static Optional<String> tryRemoval(Connection connection, String name) throws SQLException {
+        try {
+            setLifecycle(connection, name, "removed");
+            return Optional.empty();
+        } catch (PSQLException e) {
+            ServerErrorMessage error = e.getServerErrorMessage();
+            if (error == null || !SqlState.OBJECT_IN_USE.getCode().equals(e.getSQLState())) {
+                throw e;
+            }
+            return Optional.ofNullable(error.getMessage());
         }
     }
 

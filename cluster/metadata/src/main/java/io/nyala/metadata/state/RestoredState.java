@@ -26,6 +26,11 @@ public final class RestoredState {
 
     private RestoredState() {}
 
+    /** Whether the members of set have yet to copy or verify its files after a restore. */
+    public static boolean needsBackup(ReplicaSet set) {
+        return set.workerNames().contains(BACKUP_MEMBER_NAME);
+    }
+
     /** @param changes are applied in the same version */
     public static MetadataState createState(
             MetadataState backup, List<? extends Change> changes, RandomGenerator random) {

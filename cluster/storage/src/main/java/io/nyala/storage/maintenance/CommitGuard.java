@@ -5,15 +5,11 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -85,35 +81,6 @@ final class CommitGuard {
                 }
             }
         }
-    }
-
-    /** Throws unless a remaining worker confirms the files of each replica set that removedNames belong to. */
-    void checkRemoval(List<String> removedNames) {
-        MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        IntSet setIds = new IntOpenHashSet();
-        removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
-        FileLists.groupBySetId(FileLists.findFiles(snapshot, setIds, _ -> true)).forEach((setId, files) -> {
-            List<String> memberNames = snapshot.getReplicaSet(setId).workerNames();
-            String problem = "no other member is running";
-            for (String name : memberNames) {
-                if (!removedNames.contains(name)
-                        && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED
-                        && services.membership().getView().isAlive(name)) {
-                    try {
-                        Futures.awaitResult(copier.requestConfirmation(name, files, memberNames));
-                        return;
-                    } catch (NyalaException e) {
-                        problem = name + " does not confirm its files: " + e.getMessage();
-                    }
-                }
-            }
-            throw new NyalaException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "cannot remove %s, which may have the only replica of a file of replica set %s: %s"
-                                    .formatted(String.join(", ", removedNames), memberNames, problem))
-                    .withHint(
-                            "Start a worker that has the files, or drop their partitions; system.files lists them with live_replica_count = 0.");
-        });
     }
 
     private record HolderGroup(long writeId, List<String> names) {}

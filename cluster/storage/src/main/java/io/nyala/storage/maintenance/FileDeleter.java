@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies the deletion records of the metadata log, including those that this worker has missed. Nothing else deletes a committed replica. A copy of a file that is
- * still in a table is deleted only after the members of its replica set have confirmed theirs.
+ * still in a table is deleted only after the members of its replica set have verified theirs.
  */
 final class FileDeleter {
     private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
@@ -212,14 +212,14 @@ final class FileDeleter {
                 || snapshot.listReleasedWorkers(setId).contains(services.getLocalName());
     }
 
-    /** Returns whether enough members of set confirm files. One that lacks a file may fetch it from this worker. */
+    /** Returns whether enough members of set verify files. One that lacks a file may fetch it from this worker. */
     private boolean handOverFiles(List<FileIdentity> files, ReplicaSet set) {
         List<String> sourceNames = new ArrayList<>(set.workerNames());
         sourceNames.add(services.getLocalName());
         int confirmedCount = 0;
         for (String name : set.workerNames()) {
             try {
-                Futures.awaitResult(copier.requestConfirmation(name, files, sourceNames));
+                Futures.awaitResult(copier.requestVerification(name, files, sourceNames, false));
                 confirmedCount++;
             } catch (NyalaException e) {
                 LOG.info(

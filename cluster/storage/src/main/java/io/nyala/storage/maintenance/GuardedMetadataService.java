@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
-/** The metadata service for everything that commits data files or removes workers: commits pass CommitGuard first. */
+/** The metadata service for everything that commits data files or removes workers: commits pass the guards first. */
 public final class GuardedMetadataService implements MetadataService {
     /** The confirmations may take this fraction of a commit's timeout. */
     private static final int CONFIRMATION_TIMEOUT_DIVISOR = 3;
@@ -30,6 +30,7 @@ public final class GuardedMetadataService implements MetadataService {
     private final ClusterServices services;
     private final MetadataService delegate;
     private final CommitGuard guard;
+    private final RemovalGuard removalGuard;
     private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
     private final Map<Long, Queue<NewFile>> announcedFilesByWriteId = new ConcurrentHashMap<>();
 
@@ -40,6 +41,7 @@ public final class GuardedMetadataService implements MetadataService {
         this.services = services;
         delegate = services.metadata();
         guard = new CommitGuard(services, copier);
+        removalGuard = new RemovalGuard(services, copier);
     }
 
     @Override
@@ -95,7 +97,7 @@ public final class GuardedMetadataService implements MetadataService {
             remainingTimeout = timeout.minusMillis((System.nanoTime() - startNanos) / 1_000_000);
             List<String> removedNames = listRemovedWorkers(changes);
             if (!removedNames.isEmpty()) {
-                guard.checkRemoval(removedNames);
+                removalGuard.checkRemoval(removedNames);
             }
         } catch (RuntimeException e) {
             writeIds.forEach(this::abortWrite);

@@ -6,6 +6,7 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.transfer.ReplicaPlacement;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -54,7 +55,7 @@ final class RepairPlanner {
 
     /**
      * Returns the moves that this worker has to carry out: those of the sets whose first live member it is, and
-     * its share of the sets that have only removed members, as in a restored cluster.
+     * its share of the sets that have only removed members, or a backup and no live member.
      *
      * @param failedNames workers that could not take copies recently
      */
@@ -112,7 +113,9 @@ final class RepairPlanner {
         if (snapshot != searchedSnapshot) {
             searchedSnapshot = snapshot;
             localSets = snapshot.getReplicaSets().stream()
-                    .filter(set -> set.workerNames().contains(localName) || hasNoMember(snapshot, set))
+                    .filter(set -> set.workerNames().contains(localName)
+                            || hasNoMember(snapshot, set)
+                            || RestoredState.needsBackup(set))
                     .toList();
         }
         return localSets;
@@ -198,7 +201,8 @@ final class RepairPlanner {
     }
 
     private boolean isLeader(MetadataSnapshot snapshot, MembershipView view, ReplicaSet set, long nowNanos) {
-        if (hasNoMember(snapshot, set)) {
+        if (hasNoMember(snapshot, set)
+                || (RestoredState.needsBackup(set) && set.workerNames().stream().noneMatch(view::isAlive))) {
             return availableCount > 0
                     && nowNanos - availableCountNanos >= SETTLE_NANOS
                     && view.getAvailableWorkers()

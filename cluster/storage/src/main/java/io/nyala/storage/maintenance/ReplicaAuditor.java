@@ -123,6 +123,7 @@ final class ReplicaAuditor {
 
     private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<FileIdentity> isIntact) {
         List<Manifest> manifests = new ArrayList<>(FileLists.listManifests(snapshot));
+        manifests.addAll(snapshot.getRetiredManifests());
         // A worker that restarts before each pass ends must still reach every file.
         Collections.shuffle(manifests);
         for (Manifest manifest : manifests) {

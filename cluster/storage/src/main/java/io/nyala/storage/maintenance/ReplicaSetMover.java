@@ -7,7 +7,9 @@ import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.maintenance.RepairPlanner.Move;
 import io.nyala.storage.transfer.ClusterServices;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,17 +123,27 @@ final class ReplicaSetMover {
             List<FileIdentity> newFiles = files.stream()
                     .filter(file -> copiedFileIds.add(file.fileId()))
                     .toList();
-            if (targetNames.isEmpty() && !files.isEmpty()) {
+            if (targetNames.isEmpty()) {
                 throw new NyalaException(SqlState.CONNECTION_FAILURE, "none of the remaining workers is running");
             }
-            targetNames.forEach(targetName -> copyFiles(newFiles, targetName, set, CopyMode.REPAIR));
+            List<NyalaException> sourceErrors = copyFiles(newFiles, targetNames, set, CopyMode.REPAIR);
+            if (!sourceErrors.isEmpty()) {
+                addMembersBesideBackup(set, move.getAddedNames());
+                throwFirst(sourceErrors);
+            }
             List<FileIdentity> retiredFiles =
                     FileLists.findRetiredFiles(snapshot, IntSet.of(set.id()), copiedFileIds::add).stream()
                             .map(FileIdentity::of)
                             .toList();
-            // Dropping the partition of a file without a readable replica must unblock the move.
-            targetNames.forEach(targetName -> copyReadableFiles(retiredFiles, targetName, set, CopyMode.REPAIR));
-            targetNames.forEach(targetName -> copyFiles(files, targetName, set, CopyMode.CONFIRMATION));
+            // A retired file blocks the move only while a leaving member may have it, so dropping a lost file unblocks
+            // it.
+            boolean releasesWorker = set.workerNames().stream()
+                    .anyMatch(name -> !move.workerNames().contains(name)
+                            && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED);
+            throwFirst(copyFiles(retiredFiles, targetNames, set, CopyMode.REPAIR).stream()
+                    .filter(error -> releasesWorker && !ReplicaCopier.isLostFileError(error))
+                    .toList());
+            throwFirst(copyFiles(files, targetNames, set, CopyMode.CONFIRMATION));
             try {
                 Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), move.workerNames());
                 services.metadata().commitChanges(List.of(update), List.of(), true);
@@ -149,15 +162,33 @@ final class ReplicaSetMover {
         }
     }
 
-    /** A file without a readable replica fails the move, but only after the other files have been copied. */
-    private void copyFiles(List<FileIdentity> files, String targetName, ReplicaSet set, CopyMode mode) {
-        List<NyalaException> sourceErrors = copyReadableFiles(files, targetName, set, mode);
-        if (!sourceErrors.isEmpty()) {
-            throw sourceErrors.getFirst();
+    /**
+     * Makes the other files of a restored set readable although one could not be copied. The backup stays a member, and
+     * addedNames report that file as damaged and go on searching for it.
+     */
+    private void addMembersBesideBackup(ReplicaSet set, List<String> addedNames) {
+        if (RestoredState.needsBackup(set) && !addedNames.isEmpty()) {
+            List<String> workerNames = Stream.concat(set.workerNames().stream(), addedNames.stream())
+                    .toList();
+            Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), workerNames);
+            services.metadata().commitChanges(List.of(update), List.of(), true);
         }
     }
 
-    /** Returns the errors of the sources. */
+    private static void throwFirst(List<NyalaException> errors) {
+        if (!errors.isEmpty()) {
+            throw errors.getFirst();
+        }
+    }
+
+    /** Copies every file that has a readable replica, and returns the errors of the sources. */
+    private List<NyalaException> copyFiles(
+            List<FileIdentity> files, List<String> targetNames, ReplicaSet set, CopyMode mode) {
+        return targetNames.stream()
+                .flatMap(targetName -> copyReadableFiles(files, targetName, set, mode).stream())
+                .toList();
+    }
+
     private List<NyalaException> copyReadableFiles(
             List<FileIdentity> files, String targetName, ReplicaSet set, CopyMode mode) {
         try {
@@ -179,7 +210,7 @@ final class ReplicaSetMover {
             Futures.awaitResult(copier.requestSetCopies(targetName, batch, set, mode));
             return List.of();
         } catch (NyalaException e) {
-            if (e.getSqlState() != SqlState.UNDEFINED_FILE) {
+            if (!ReplicaCopier.isSourceError(e)) {
                 throw e;
             }
             return List.of(e);

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,8 @@ public final class ReplicaCopier {
 
     private static final int CONFIRMATION_FILE_COUNT = 1024;
     private static final long MIN_BYTES_PER_SECOND = 512 * 1024;
+    private static final SqlState LOST_FILE_STATE = SqlState.UNDEFINED_FILE;
+    private static final SqlState UNREACHABLE_SOURCE_STATE = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
 
     private final ClusterServices services;
     private final ReplicaDirectory directory;
@@ -104,12 +107,41 @@ public final class ReplicaCopier {
     /** Completes once targetName has confirmed that it holds each of files. It fetches missing ones from sourceNames. */
     public CompletableFuture<?> requestConfirmation(
             String targetName, List<FileIdentity> files, List<String> sourceNames) {
+        return requestInBatches(files, batch -> requestCopies(targetName, batch, sourceNames, CopyMode.CONFIRMATION));
+    }
+
+    /**
+     * As requestConfirmation, but targetName verifies every checksum. Call it before another copy is given up.
+     *
+     * @param skipsLostFiles whether a file of which no source has an intact replica is ignored
+     */
+    public CompletableFuture<?> requestVerification(
+            String targetName, List<FileIdentity> files, List<String> sourceNames, boolean skipsLostFiles) {
+        return requestInBatches(
+                files,
+                batch -> requestCopies(targetName, batch, sourceNames, CopyMode.REPAIR)
+                        .exceptionallyCompose(error -> skipsLostFiles && isLostFileError(NyalaException.from(error))
+                                ? CompletableFuture.completedFuture(Acknowledgement.getDefaultInstance())
+                                : CompletableFuture.failedFuture(error)));
+    }
+
+    /** Whether error of a repair means that its target works, and that the sources could not supply a file. */
+    public static boolean isSourceError(NyalaException error) {
+        return isLostFileError(error) || error.getSqlState() == UNREACHABLE_SOURCE_STATE;
+    }
+
+    /** Whether error of a repair means that every source has answered, and that none has an intact replica. */
+    public static boolean isLostFileError(NyalaException error) {
+        return error.getSqlState() == LOST_FILE_STATE;
+    }
+
+    private static CompletableFuture<?> requestInBatches(
+            List<FileIdentity> files, Function<List<FileIdentity>, CompletableFuture<Acknowledgement>> sender) {
         CompletableFuture<?> confirmed = CompletableFuture.completedFuture(null);
         for (List<FileIdentity> batch : files.stream()
                 .gather(Gatherers.windowFixed(CONFIRMATION_FILE_COUNT))
                 .toList()) {
-            confirmed =
-                    confirmed.thenCompose(_ -> requestCopies(targetName, batch, sourceNames, CopyMode.CONFIRMATION));
+            confirmed = confirmed.thenCompose(_ -> sender.apply(batch));
         }
         return confirmed;
     }
@@ -193,7 +225,7 @@ public final class ReplicaCopier {
 
     /**
      * A file that no source can supply does not keep the others from being copied. It then fails the request with
-     * UNDEFINED_FILE, which tells it from a failure of this worker.
+     * an error for which isSourceError holds.
      */
     private void repairFiles(List<FileIdentity> files, CopyRequest request) throws IOException {
         pinJoinedSet(request);
@@ -208,8 +240,13 @@ public final class ReplicaCopier {
                 throw error;
             }
         }
+        for (NyalaException error : errors) {
+            if (error.getSqlState() != SqlState.DATA_CORRUPTED) {
+                throw new NyalaException(UNREACHABLE_SOURCE_STATE, error.getMessage(), error);
+            }
+        }
         if (!errors.isEmpty()) {
-            throw new NyalaException(SqlState.UNDEFINED_FILE, errors.getFirst().getMessage(), errors.getFirst());
+            throw new NyalaException(LOST_FILE_STATE, errors.getFirst().getMessage(), errors.getFirst());
         }
     }
 

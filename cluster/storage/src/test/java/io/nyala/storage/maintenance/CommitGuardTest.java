@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,42 @@ class CommitGuardTest {
         workers.killWorker("c");
 
         assertThatThrownBy(() -> removeWorkers("c")).hasMessageContaining("may have the only replica");
+    }
+
+    @Test
+    void corruptReplicasOfTheRightSizeDoNotCountForARemoval() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.corruptFile(fileId, "a", "b");
+        workers.killWorker("c");
+
+        assertThatThrownBy(() -> removeWorkers("c")).hasMessageContaining("may have the only replica");
+    }
+
+    @Test
+    void refusesToRemoveTheOnlyHolderOfAFileThatAnUndoNeedsUntilItIsPurged() {
+        workers.addFile("c");
+        workers.commit(new Change.DropRelation(TestWorkers.TABLE_ID, false));
+        workers.commit(new Change.SetWorkerLifecycle("c", WorkerLifecycle.DRAINING));
+        assertThatThrownBy(() -> removeWorkers("c")).hasFieldOrPropertyWithValue("sqlState", SqlState.OBJECT_IN_USE);
+
+        workers.killWorker("c");
+        assertThatThrownBy(() -> removeWorkers("c")).hasMessageContaining("deletion-grace-period");
+
+        workers.purgeRetired();
+        removeWorkers("c");
+    }
+
+    @Test
+    void aRemovalHandsOverRetiredFilesExceptThoseThatNoMemberHasIntact() {
+        long lostId = workers.addFile("a", "c");
+        long intactId = workers.addFile("a", "c");
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        workers.restartWithEmptyDisk("a");
+        workers.corruptFile(lostId, "c");
+
+        removeWorkers("c");
+
+        assertThat(workers.findHolders(intactId)).containsExactly("a", "c");
     }
 
     @Test

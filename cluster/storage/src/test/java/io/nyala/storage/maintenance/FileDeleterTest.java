@@ -11,6 +11,7 @@ import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaPins;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,19 @@ class FileDeleterTest {
         workers.advanceClock(FileDeleter.RETRY_DELAY);
         deleter.deleteReleasedSets();
         assertThat(workers.findHolders(fileId)).containsExactly("a", "d");
+    }
+
+    @Test
+    void releasedWorkerReplacesCorruptReplicasBeforeItDeletesTheIntactOne() throws IOException {
+        long fileId = workers.addFile("a", "b", "c");
+        byte[] content = Files.readAllBytes(workers.getWorker("c").directory().getPath(fileId));
+        workers.moveSet(0, "a", "b");
+        workers.corruptFile(fileId, "a", "b");
+
+        applyRelease(createDeleter());
+
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "b");
+        assertThat(workers.getWorker("a").directory().getPath(fileId)).hasBinaryContent(content);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.TestWorkers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +100,49 @@ class ReplicaSetMoverTest {
         assertThat(getMembers()).containsExactly("a", "b");
         assertThat(replica)
                 .hasSameBinaryContentAs(workers.getWorker("b").directory().getPath(fileId));
+    }
+
+    @Test
+    void keepsADeadMemberThatHasTheOnlyReplicaOfARetiredFile() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        List.of("a", "b").forEach(workers::restartWithEmptyDisk);
+        workers.commit(new Change.SetWorkerLifecycle("c", WorkerLifecycle.DRAINING));
+        workers.killWorker("c");
+        createMover(Duration.ZERO).moveReplicaSets();
+        assertThat(getMembers()).containsExactly("a", "b", "c");
+
+        workers.startWorker("c");
+        createMover(Duration.ZERO).moveReplicaSets();
+        assertThat(getMembers()).containsExactly("a", "b", "d");
+        assertThat(workers.findHolders(fileId)).contains("d");
+    }
+
+    @Test
+    void droppingAFileWithoutAnIntactReplicaUnblocksTheMove() {
+        workers.corruptFile(workers.addFile("a", "b", "c"), "a", "b", "c");
+        workers.commit(new Change.SetWorkerLifecycle("c", WorkerLifecycle.DRAINING));
+        createMover(Duration.ZERO).moveReplicaSets();
+        assertThat(getMembers()).containsExactly("a", "b", "c");
+
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        createMover(Duration.ZERO).moveReplicaSets();
+        assertThat(getMembers()).containsExactly("a", "b", "d");
+    }
+
+    @Test
+    void aRestoredSetWithAnUnreadableFileGainsMembersAndKeepsTheBackup() {
+        long damagedId = workers.addFile("a");
+        long intactId = workers.addFile("a");
+        workers.corruptFile(damagedId, "a");
+        workers.killWorker("d");
+        workers.commit(new Change.SetWorkerLifecycle(RestoredState.BACKUP_MEMBER_NAME, WorkerLifecycle.REMOVED));
+        workers.moveSet(0, RestoredState.BACKUP_MEMBER_NAME, "a");
+
+        createMover(Duration.ZERO).moveReplicaSets();
+
+        assertThat(getMembers()).containsExactly(RestoredState.BACKUP_MEMBER_NAME, "a", "b", "c");
+        assertThat(workers.findHolders(intactId)).containsExactly("a", "b", "c");
     }
 
     private List<String> getMembers() {

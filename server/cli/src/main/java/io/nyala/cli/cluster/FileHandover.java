@@ -7,11 +7,19 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 
 /** Follows the files that one member of replica sets hands over to workers: a draining worker, or a backup. */
 public record FileHandover(Connection connection, String memberName) {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
+
+    /** One step of a handover. */
+    @FunctionalInterface
+    public interface ProgressSource {
+        /** Returns a line that describes the remaining work, or empty if there is none. */
+        Optional<String> describeRemainder() throws SQLException;
+    }
 
     public long countFiles() throws SQLException {
         try (PreparedStatement statement =
@@ -25,12 +33,19 @@ public record FileHandover(Connection connection, String memberName) {
 
     /** @param activity starts each line of progress */
     public void awaitCompletion(String activity) throws SQLException, InterruptedException {
-        long previousCount = Long.MAX_VALUE;
+        awaitProgress(() -> Optional.of(countFiles())
+                .filter(fileCount -> fileCount > 0)
+                .map(fileCount -> activity + ": " + fileCount + " files left"));
+    }
+
+    /** Polls source until it returns empty, and prints each new line. Throws if the line stays the same for PROGRESS_TIMEOUT. */
+    public void awaitProgress(ProgressSource source) throws SQLException, InterruptedException {
+        String previousLine = "";
         long progressNanos = System.nanoTime();
-        for (long fileCount = countFiles(); fileCount > 0; fileCount = countFiles()) {
-            if (fileCount < previousCount) {
-                System.out.println(activity + ": " + fileCount + " files left");
-                previousCount = fileCount;
+        for (Optional<String> line = source.describeRemainder(); line.isPresent(); line = source.describeRemainder()) {
+            if (!line.get().equals(previousLine)) {
+                previousLine = line.get();
+                System.out.println(previousLine);
                 progressNanos = System.nanoTime();
             } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
                 throw new NyalaException(

@@ -241,6 +241,27 @@ class ReplicaLifecycleTest {
     }
 
     @Test
+    void removalOfTheOnlyHolderWaitsForTheFilesOfADroppedTable() throws Exception {
+        try (StorageCluster cluster =
+                StorageCluster.start(root, 1, Map.of("deletion-grace-period", "1h", "repair-rate", "1m"))) {
+            List<String> expectedSums = cluster.createShipments();
+            cluster.query("DROP TABLE shipments");
+            cluster.nodes().addWorkers(1);
+
+            assertThat(NyalaCommand.createCommandLine()
+                            .execute("node", "remove", "--url", cluster.nodes().getSqlUrl(1), cluster.getName(0)))
+                    .isZero();
+
+            assertThat(cluster.listStoredFiles(cluster.getName(1))).hasSize(12);
+            waitUntil(
+                    "the removed worker has exited",
+                    () -> cluster.nodes().findProcess(cluster.getName(0)).isEmpty());
+            cluster.query(1, "UNDROP TABLE shipments");
+            assertThat(cluster.query(1, SUM_QUERY)).isEqualTo(expectedSums);
+        }
+    }
+
+    @Test
     void aFullDiskRefusesWritesAndLeavesNothing() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 2, Map.of("disk-reserve", "99999g"))) {
             assertThatThrownBy(cluster::createShipments)
