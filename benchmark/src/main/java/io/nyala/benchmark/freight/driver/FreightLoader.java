@@ -116,8 +116,9 @@ public final class FreightLoader {
         boolean isOutcomeUnknown = false;
         for (int attempt = 1; ; attempt++) {
             try {
-                statement.execute("DROP TABLE IF EXISTS %s; %s; ALTER TABLE %s IMPORT FILES FROM '%s' MOVE"
-                        .formatted(table.name(), table.formatCreateStatement(), table.name(), table.name()));
+                statement.execute(
+                        "DROP TABLE IF EXISTS %s; %s; ALTER TABLE %s IMPORT FILES FROM '%s' (KEEP_HARD_LINKS) MOVE"
+                                .formatted(table.name(), table.formatCreateStatement(), table.name(), table.name()));
                 return;
             } catch (SQLException e) {
                 isOutcomeUnknown |=

@@ -5,8 +5,15 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The name that each column has inside a data file. A column without an entry reads as NULL from that file. */
+/**
+ * The name that each column has inside a data file. A column without an entry reads as NULL from that file.
+ *
+ * @param namesByColumnId under getExcludedFieldsKey also the struct fields that an import has excluded from a column, in the
+ *     notation of ExcludedFields
+ */
 public record ColumnMapping(Map<Integer, String> namesByColumnId) {
+    private static final int EXCLUDED_FIELDS_OFFSET = 1 << 30;
+
     public ColumnMapping {
         namesByColumnId = Map.copyOf(namesByColumnId);
     }
@@ -20,5 +27,14 @@ public record ColumnMapping(Map<Integer, String> namesByColumnId) {
 
     public @Nullable String findName(int columnId) {
         return namesByColumnId.get(columnId);
+    }
+
+    /** Returns the key under which namesByColumnId has the excluded fields of the column. */
+    public static int getExcludedFieldsKey(int columnId) {
+        return EXCLUDED_FIELDS_OFFSET + columnId;
+    }
+
+    public @Nullable String findExcludedFields(int columnId) {
+        return namesByColumnId.get(getExcludedFieldsKey(columnId));
     }
 }

@@ -10,6 +10,7 @@ import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.relation.PartitionSelection;
 import java.util.ArrayList;
@@ -228,6 +229,9 @@ public final class MetadataEditor {
     }
 
     private Change.RecordImport removeKnownImports(Change.RecordImport change) {
+        if (change.tableId() == ImportedFiles.MOVED_WRITES_ID) {
+            return change;
+        }
         String tableName = state.requireTable(change.tableId()).getName();
         ByteString newEntries = state.getImportedFiles(change.tableId()).findNewEntries(change.entries());
         if (change.requiresNew() && newEntries.size() < change.entries().size()) {

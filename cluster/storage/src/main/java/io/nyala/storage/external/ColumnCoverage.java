@@ -3,6 +3,7 @@ package io.nyala.storage.external;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
+import io.nyala.parquet.footer.ExcludedFields;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.vector.type.DataType;
@@ -60,8 +61,9 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
         if (source instanceof FileColumn.Repeated list && type.getPhysicalType() == PhysicalType.LIST) {
             checkFields(path, list.element(), type.getElementType());
         } else if (source instanceof FileColumn.Struct struct && type.kind() == TypeKind.STRUCT) {
-            for (String name : struct.fieldNames()) {
-                int index = Names.findFieldIndex(type.fieldNames(), name);
+            for (int fieldIndex = 0; fieldIndex < struct.fields().size(); fieldIndex++) {
+                String name = struct.fieldNames().get(fieldIndex);
+                int index = ExcludedFields.findReadingField(struct, fieldIndex, type);
                 if (index >= 0) {
                     checkFields(path + "." + name, struct.selectField(name), type.getChildType(index));
                 } else if (!isExcluded(path + "." + name)) {

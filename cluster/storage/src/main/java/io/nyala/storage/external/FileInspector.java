@@ -9,6 +9,7 @@ import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.ExcludedFields;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
@@ -77,6 +78,10 @@ final class FileInspector {
                     bounds.addVector(columnIndex, vector);
                 });
                 namesByColumnId.put(column.id(), source.name());
+                String excludedFields = ExcludedFields.findUnreadFields(source, column.type());
+                if (excludedFields != null) {
+                    namesByColumnId.put(ColumnMapping.getExcludedFieldsKey(column.id()), excludedFields);
+                }
             } else if (column.notNull() && footer.getRowCount() > 0) {
                 throw ValueValidator.createNullError(column);
             }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipsStoppedWorkers whether a dead worker causes a warning instead of an error
  * @param skipsHiddenFiles as in SourceTree.listFiles
  * @param isRecordOnly whether the files are recorded as imported without adding their rows
+ * @param keepsHardLinks whether a MOVE links a source that has other hard links, through which nobody may then write
  */
 public record ImportOptions(
         String path,
@@ -20,4 +21,5 @@ public record ImportOptions(
         @Nullable ImportedFiles skippedFiles,
         boolean skipsStoppedWorkers,
         boolean skipsHiddenFiles,
-        boolean isRecordOnly) {}
+        boolean isRecordOnly,
+        boolean keepsHardLinks) {}

@@ -1,7 +1,7 @@
 package io.nyala.storage.external;
 
 import io.nyala.metadata.Change;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** @param sources what later runs of IMPORT NEW FILES have to leave out; null if nothing */
-public record ImportResult(Change.AddFiles addition, Change.@Nullable RecordImport sources) {}
+/** @param records what later runs of IMPORT NEW FILES have to leave out, and the record of a MOVE */
+public record ImportResult(Change.AddFiles addition, List<Change.RecordImport> records) {}

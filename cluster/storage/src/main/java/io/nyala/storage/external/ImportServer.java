@@ -31,6 +31,7 @@ import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -45,11 +46,12 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** One worker's part of IMPORT FILES: listing its tree, then linking and inspecting the files that it is told to. */
+/** One worker's part of IMPORT FILES: listing its tree, then copying or linking, and inspecting, the files that it is told to. */
 public final class ImportServer {
     private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
 
-    private record InspectionKey(Inode inode, WriteLayout layout, List<String> excludedNames) {}
+    /** A copy with cp -p leaves Inode equal, so only checksum tells the contents apart. */
+    private record InspectionKey(Inode inode, int checksum, WriteLayout layout, List<String> excludedNames) {}
 
     @FunctionalInterface
     private interface FileTask<T> {
@@ -100,8 +102,8 @@ public final class ImportServer {
     public void registerHandlers(Executor blockingExecutor) {
         services.transport().registerHandler(ClusterServices.LIST_IMPORT_MESSAGE, message -> {
             ListImportRequest request = message.parsePayload(ListImportRequest.parser());
-            message.respondWhenComplete(
-                    CompletableFuture.supplyAsync(() -> listFiles(request, message.getConnection()), blockingExecutor));
+            message.respondWhenComplete(CompletableFuture.supplyAsync(
+                    () -> listSettledTree(request, message.getConnection()), blockingExecutor));
         });
         services.transport().registerHandler(ClusterServices.LINK_IMPORT_MESSAGE, message -> {
             LinkImportRequest request = message.parsePayload(LinkImportRequest.parser());
@@ -115,10 +117,18 @@ public final class ImportServer {
         });
     }
 
+    private ListImportResponse listSettledTree(ListImportRequest request, Connection client) {
+        try {
+            return movedSources.listSettledTree(request.getPath(), () -> listFiles(request, client));
+        } catch (NyalaException e) {
+            throw StorageErrors.addFileName(request.getPath(), e);
+        }
+    }
+
     private ListImportResponse listFiles(ListImportRequest request, Connection client) {
         String relativePath = request.getPath();
         try {
-            movedSources.awaitSettledTree(relativePath);
+
             Path requested = importDirectory.resolve(relativePath);
             if (!FileLookups.exists(requested)) {
                 return ListImportResponse.getDefaultInstance();
@@ -162,8 +172,8 @@ public final class ImportServer {
                     .addAllFooters(
                             request.getIncludesFooters() ? sampleFooters(files, pathFormatter, client) : List.of())
                     .build();
-        } catch (IOException | NyalaException e) {
-            throw StorageErrors.addFileName(relativePath, e);
+        } catch (IOException e) {
+            throw convertError(e);
         }
     }
 
@@ -191,7 +201,7 @@ public final class ImportServer {
         try {
             return SourceTree.listFiles(root, Set.of(), skipsHiddenFiles);
         } catch (IOException e) {
-            throw new NyalaException(SqlState.IO_ERROR, e.toString(), e);
+            throw convertError(e);
         }
     }
 
@@ -203,11 +213,16 @@ public final class ImportServer {
         try {
             runInParallel(request.getLinksList(), client, (link, _) -> {
                 try {
-                    Inode inode = linkFile(link);
+                    Inode inode = linkFile(link, request);
                     if (link.getShouldInspect()) {
-                        InspectionKey key = new InspectionKey(inode, layout, request.getExcludedNamesList());
-                        response.addFile(link, inspectFile(directory.getPath(link.getFileId()), key));
+                        InspectionKey key = new InspectionKey(
+                                inode, link.getEntry().getChecksum(), layout, request.getExcludedNamesList());
+                        response.addFile(
+                                link,
+                                inspectFile(directory.getPath(link.getFileId()), key, request.getKeepsHardLinks()));
                     }
+                } catch (NoSuchFileException _) {
+                    throw StorageErrors.addFileName(link.getEntry().getPath(), MovedSources.createConflictError());
                 } catch (IOException | NyalaException e) {
                     throw StorageErrors.addFileName(link.getEntry().getPath(), e);
                 }
@@ -219,12 +234,15 @@ public final class ImportServer {
         }
     }
 
-    private Inode linkFile(ImportLink link) throws IOException {
+    /** A source becomes the replica itself only if the import takes away the last path by which a user could write to it. */
+    private Inode linkFile(ImportLink link, LinkImportRequest request) throws IOException {
         ImportEntry entry = link.getEntry();
         Path path = directory.getPath(link.getFileId());
         Path source = importDirectory.resolve(entry.getPath());
         FileIdentity file = new FileIdentity(link.getFileId(), entry.getSizeBytes(), entry.getChecksum());
-        boolean isLinked = !link.getShouldCopy() && directory.linkFile(file.fileId(), source);
+        boolean isLinked = request.getIsMove()
+                && (request.getKeepsHardLinks() || !ReplicaDirectory.hasOtherLinks(source))
+                && directory.linkFile(file.fileId(), source);
         if (!isLinked) {
             copier.checkFreeSpace(file.sizeBytes());
             if (!directory.copyFile(file, source)) {
@@ -234,20 +252,19 @@ public final class ImportServer {
         copier.checkWriteIsOpen(file.fileId());
         Inode inode = Inode.readFrom(path);
         if (isLinked) {
-            ChecksumFiles.saveChecksums(path, verifyContent(path, inode, entry));
+            ChecksumFiles.saveChecksums(path, verifyContent(getChecksums(path, inode), entry));
         }
         return inode;
     }
 
-    private BlockChecksums verifyContent(Path path, Inode inode, ImportEntry entry) throws IOException {
-        BlockChecksums actual = getChecksums(path, inode);
+    private static BlockChecksums verifyContent(BlockChecksums actual, ImportEntry entry) {
         if (!actual.matchesFile(new FileIdentity(0, entry.getSizeBytes(), entry.getChecksum()))) {
             throw createChangedError();
         }
         return actual;
     }
 
-    /** A source that was overwritten after it was linked has changed the replica too, so each is verified once more. */
+    /** A source that was overwritten after it was linked has changed the replica too, so each is read once more. */
     private Acknowledgement takeSources(TakeSourcesRequest request, Connection client) {
         try {
             List<ImportEntry> entries = request.getEntriesList();
@@ -259,7 +276,12 @@ public final class ImportServer {
                         try {
                             Path takenPath = taker.takeSource(index);
                             if (takenPath != null) {
-                                verifyContent(takenPath, Inode.readFrom(takenPath), entry);
+                                Inode inode = Inode.readFrom(takenPath);
+                                verifyContent(
+                                        request.getKeepsHardLinks()
+                                                ? getChecksums(takenPath, inode)
+                                                : computeChecksums(takenPath, inode),
+                                        entry);
                             }
                         } catch (IOException | NyalaException e) {
                             throw StorageErrors.addFileName(entry.getPath(), e);
@@ -275,13 +297,16 @@ public final class ImportServer {
         return new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "it changed during the import");
     }
 
-    private Inspection inspectFile(Path path, InspectionKey key) throws IOException {
-        Inspection inspection = inspections.getIfPresent(key);
+    /** @param isImmutable whether the user has promised not to write to the inode, so that its links share one inspection */
+    private Inspection inspectFile(Path path, InspectionKey key, boolean isImmutable) throws IOException {
+        Inspection inspection = isImmutable ? inspections.getIfPresent(key) : null;
         if (inspection == null) {
             try (ChannelInput input = new ChannelInput(path)) {
                 inspection = FileInspector.inspectFile(input, key.layout, key.excludedNames);
             }
-            inspections.put(key, inspection);
+            if (isImmutable) {
+                inspections.put(key, inspection);
+            }
         }
         return inspection;
     }
@@ -322,7 +347,13 @@ public final class ImportServer {
                 task.run(items.get(index), index);
             }
         } catch (IOException e) {
-            throw new NyalaException(SqlState.IO_ERROR, e.toString(), e);
+            throw convertError(e);
         }
+    }
+
+    private static NyalaException convertError(IOException error) {
+        return error instanceof NoSuchFileException missing
+                ? StorageErrors.addFileName(missing.getFile(), MovedSources.createConflictError())
+                : new NyalaException(SqlState.IO_ERROR, error.toString(), error);
     }
 }

@@ -1,34 +1,39 @@
 package io.nyala.storage.external;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
-import io.nyala.common.FileLookups;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.state.Lineage;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.NodeIdentity;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,13 +47,6 @@ import org.slf4j.LoggerFactory;
 public final class MovedSources {
     private static final Logger LOG = LoggerFactory.getLogger(MovedSources.class);
 
-    /** Holds FORMAT_VERSION, the imported path, and the path of each source, separated by NUL.
-     * The sources are named by their indexes. */
-    private static final String PATHS_FILE_NAME = "paths";
-
-    private static final String FORMAT_VERSION = "1";
-    private static final int HEADER_FIELD_COUNT = 2;
-
     /** Covers the abort of a write, which follows ROLLBACK in the background. */
     private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -56,68 +54,134 @@ public final class MovedSources {
 
     @FunctionalInterface
     interface SourceTaker {
-        /** Returns the new path of the source at index, or null if it is gone: workers may share an import directory. */
+        /** Returns the new path of the source at index, or null if it is gone. */
         @Nullable
         Path takeSource(int index) throws IOException;
     }
 
-    private final Path importDirectory;
-    private final Path stagingDirectory;
-    private final ClusterServices services;
-    private final Map<Long, Path> rootsByWriteId = new ConcurrentHashMap<>();
+    /** @param durability completes once no recovery can change isCommitted */
+    private record Outcome(boolean isCommitted, CompletableFuture<Void> durability) {}
 
-    /** The keys of rootsByWriteId whose sources are no longer being taken. */
-    private final Set<Long> stagedWriteIds = ConcurrentHashMap.newKeySet();
+    private final Path importDirectory;
+    private final ClusterServices services;
+
+    @GuardedBy("this")
+    private final Map<Long, Path> rootsByWriteId = new HashMap<>();
+
+    /** The keys of rootsByWriteId whose sources are still being taken. */
+    @GuardedBy("this")
+    private final Set<Long> takingWriteIds = new HashSet<>();
+
+    @GuardedBy("this")
+    private final Map<Long, Outcome> outcomesByWriteId = new HashMap<>();
+
+    /** The roots of the running listings, as long as no write has taken sources from them. */
+    @GuardedBy("this")
+    private final Map<Thread, Path> listedRoots = new HashMap<>();
 
     public MovedSources(Path importDirectory, ClusterServices services) throws IOException {
         this.importDirectory = importDirectory;
         this.services = services;
-        stagingDirectory = importDirectory.resolve(".moving-" + services.getLocalName());
-        if (FileLookups.isDirectory(stagingDirectory)) {
-            try (DirectoryStream<Path> paths = Files.newDirectoryStream(stagingDirectory, "[0-9]*[0-9]")) {
-                for (Path path : paths) {
-                    long writeId = Long.parseLong(String.valueOf(path.getFileName()));
-                    rootsByWriteId.put(
-                            writeId, importDirectory.resolve(readPathsFile(path).get(1)));
-                    stagedWriteIds.add(writeId);
-                }
-            }
+        for (StagingDirectory directory : StagingDirectory.listDirectories(importDirectory, services.getLocalName())) {
+            rootsByWriteId.put(
+                    directory.writeId(),
+                    importDirectory.resolve(directory.readPaths().rootPath()));
         }
     }
 
-    /** Deletes or returns the sources of the writes that have been closed, or that belong to a lost history. */
+    /**
+     * Deletes or returns the sources of the writes that are durably closed, or that belong to a lost history. The next call
+     * repeats what fails.
+     */
     public synchronized void finishClosedWrites() {
-        MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        Lineage lineage = ((MetadataState) snapshot).getLineage();
-        LongSet closedWriteIds = new LongOpenHashSet();
-        stagedWriteIds.stream()
-                .filter(writeId -> snapshot.isWriteClosed(writeId) || lineage.isWriteUnknown(writeId))
-                .forEach(closedWriteIds::add);
-        if (closedWriteIds.isEmpty()) {
-            return;
-        }
-        LongSet committedWriteIds = findCommittedWrites(snapshot, closedWriteIds);
-        for (long writeId : closedWriteIds) {
-            Path directory = getDirectory(writeId);
-            stagedWriteIds.remove(writeId);
-            try {
-                if (committedWriteIds.contains(writeId)) {
-                    FileTrees.deleteTree(directory);
-                } else {
-                    returnSources(directory);
-                }
-            } catch (IOException | UncheckedIOException e) {
-                LOG.error("Sources of a finished import remain in {}: {}", directory, e.toString());
+        updateOutcomes();
+        Map.copyOf(outcomesByWriteId).forEach((writeId, outcome) -> {
+            if (outcome.durability.isCompletedExceptionally()) {
+                outcomesByWriteId.remove(writeId);
+            } else if (outcome.durability.state() == Future.State.SUCCESS
+                    && finishWrite(getDirectory(writeId), outcome.isCommitted)) {
+                outcomesByWriteId.remove(writeId);
+                rootsByWriteId.remove(writeId);
             }
-            rootsByWriteId.remove(writeId);
+        });
+    }
+
+    static NyalaException createConflictError() {
+        return new NyalaException(SqlState.SERIALIZATION_FAILURE, "it was moved or deleted during the import")
+                .withHint("Another IMPORT FILES ... MOVE may have taken it. The statement might succeed if retried.");
+    }
+
+    /** Calls listing while no source under relativePath is away and may return, so that it misses none. */
+    <T> T listSettledTree(String relativePath, Supplier<T> listing) {
+        Path root = importDirectory.resolve(relativePath);
+        awaitSettledTree(root, () -> addListing(root));
+        try {
+            T result = listing.get();
+            if (!removeListing()) {
+                throw createConflictError();
+            }
+            return result;
+        } finally {
+            removeListing();
         }
     }
 
-    /** Waits until no source under relativePath can return any more, so that a listing misses none. */
-    void awaitSettledTree(String relativePath) {
-        Path root = importDirectory.resolve(relativePath);
+    /**
+     * Throws unless this write gets every source: on this worker, or on another that shares its import directory.
+     *
+     * @param action takes each of relativePaths, by its index
+     */
+    void takeSources(long writeId, String rootPath, List<String> relativePaths, Consumer<SourceTaker> action)
+            throws IOException {
+        Path root = importDirectory.resolve(rootPath);
+        StagingDirectory directory = getDirectory(writeId);
+        awaitSettledTree(root, () -> startTaking(writeId, root));
+        try {
+            directory.createDirectory(new StagingDirectory.SourcePaths(rootPath, relativePaths));
+            Set<String> missingPaths = ConcurrentHashMap.newKeySet();
+            action.accept(index -> {
+                try {
+                    return Files.move(
+                            importDirectory.resolve(relativePaths.get(index)),
+                            directory.getTakenPath(index),
+                            StandardCopyOption.ATOMIC_MOVE);
+                } catch (NoSuchFileException _) {
+                    missingPaths.add(relativePaths.get(index));
+                    return null;
+                }
+            });
+            DurableFiles.syncPath(directory.getPath());
+            if (!missingPaths.isEmpty()) {
+                missingPaths.removeAll(directory.listSourcesOfWrite());
+            }
+            if (!missingPaths.isEmpty()) {
+                throw StorageErrors.addFileName(Collections.min(missingPaths), createConflictError());
+            }
+        } finally {
+            synchronized (this) {
+                takingWriteIds.remove(writeId);
+            }
+        }
+    }
+
+    private synchronized void addListing(Path root) {
+        listedRoots.put(Thread.currentThread(), root);
+    }
+
+    private synchronized boolean removeListing() {
+        return listedRoots.remove(Thread.currentThread()) != null;
+    }
+
+    private synchronized void startTaking(long writeId, Path root) {
+        rootsByWriteId.put(writeId, root);
+        takingWriteIds.add(writeId);
+        listedRoots.values().removeIf(listedRoot -> isOverlapping(root, listedRoot));
+    }
+
+    /** Waits until no source under root can return any more, and runs action before another write can take one. */
+    private void awaitSettledTree(Path root, Runnable action) {
         long startNanos = System.nanoTime();
-        while (rootsByWriteId.values().stream().anyMatch(taken -> taken.startsWith(root) || root.startsWith(taken))) {
+        while (!runIfSettled(root, action)) {
             if (System.nanoTime() - startNanos > SETTLE_TIMEOUT.toNanos()) {
                 throw new NyalaException(SqlState.OBJECT_IN_USE, "an open transaction is moving files from this path");
             }
@@ -126,39 +190,81 @@ public final class MovedSources {
         }
     }
 
-    /** @param action takes each of relativePaths, by its index */
-    void takeSources(long writeId, String rootPath, List<String> relativePaths, Consumer<SourceTaker> action)
-            throws IOException {
-        Path directory = Files.createDirectories(getDirectory(writeId));
-        rootsByWriteId.put(writeId, importDirectory.resolve(rootPath));
-        try {
-            String content = FORMAT_VERSION + '\0' + rootPath + '\0' + String.join("\0", relativePaths);
-            DurableFiles.replaceFile(directory.resolve(PATHS_FILE_NAME), content.getBytes(StandardCharsets.UTF_8));
-            DurableFiles.syncPath(stagingDirectory);
-            DurableFiles.syncPath(importDirectory);
-            action.accept(index -> {
-                try {
-                    return Files.move(
-                            importDirectory.resolve(relativePaths.get(index)),
-                            directory.resolve(Integer.toString(index)),
-                            StandardCopyOption.ATOMIC_MOVE);
-                } catch (NoSuchFileException e) {
-                    return null;
-                }
-            });
-            DurableFiles.syncPath(directory);
-        } finally {
-            stagedWriteIds.add(writeId);
+    private synchronized boolean runIfSettled(Path root, Runnable action) {
+        for (Map.Entry<Long, Path> write : rootsByWriteId.entrySet()) {
+            Outcome outcome = outcomesByWriteId.get(write.getKey());
+            if (isOverlapping(root, write.getValue()) && (outcome == null || !outcome.isCommitted)) {
+                return false;
+            }
+        }
+        action.run();
+        return true;
+    }
+
+    private static boolean isOverlapping(Path firstRoot, Path secondRoot) {
+        return firstRoot.startsWith(secondRoot) || secondRoot.startsWith(firstRoot);
+    }
+
+    /** Also aborts the writes of dead coordinators, which would otherwise stay open until their timeout. */
+    private synchronized void updateOutcomes() {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        Lineage lineage = ((MetadataState) snapshot).getLineage();
+        LongSet closedWriteIds = new LongOpenHashSet();
+        for (long writeId : rootsByWriteId.keySet()) {
+            NodeIdentity coordinator = snapshot.getOpenWrites().get(writeId);
+            if (coordinator != null
+                    && services.membership().getView().isDead(coordinator.name(), coordinator.incarnation())) {
+                services.metadata().abortWrite(writeId);
+            } else if ((snapshot.isWriteClosed(writeId) || lineage.isWriteUnknown(writeId))
+                    && !takingWriteIds.contains(writeId)
+                    && !outcomesByWriteId.containsKey(writeId)) {
+                closedWriteIds.add(writeId);
+            }
+        }
+        if (!closedWriteIds.isEmpty()) {
+            LongSet committedWriteIds = findCommittedWrites(snapshot, closedWriteIds);
+            CompletableFuture<Void> durability = services.metadata().waitUntilDurable(snapshot);
+            for (long writeId : closedWriteIds) {
+                outcomesByWriteId.put(writeId, new Outcome(committedWriteIds.contains(writeId), durability));
+            }
         }
     }
 
-    private Path getDirectory(long writeId) {
-        return stagingDirectory.resolve("%02d".formatted(writeId));
+    /** Returns false if it has to be called again. */
+    private static boolean finishWrite(StagingDirectory directory, boolean isCommitted) {
+        try {
+            if (isCommitted) {
+                FileTrees.deleteTree(directory.getPath());
+            } else if (!directory.returnSources()) {
+                LOG.error(
+                        "Sources of an aborted import remain in {}, as other files have their paths",
+                        directory.getPath());
+            }
+            return true;
+        } catch (IOException | UncheckedIOException e) {
+            LOG.error(
+                    "Could not yet clear the sources of a finished import from {}: {}",
+                    directory.getPath(),
+                    e.toString());
+            return false;
+        }
     }
 
-    /** A write whose files have all been purged since counts as aborted. Its sources then share no inode with a replica. */
+    private StagingDirectory getDirectory(long writeId) {
+        return new StagingDirectory(importDirectory, services.getLocalName(), writeId);
+    }
+
+    /** A write below FeatureLevel.VERIFIED_COMMITS is not recorded, and is known only by its files. */
     private static LongSet findCommittedWrites(MetadataSnapshot snapshot, LongSet writeIds) {
         LongSet committedIds = new LongOpenHashSet();
+        snapshot.getImportedFiles(ImportedFiles.MOVED_WRITES_ID)
+                .streamEntries()
+                .mapToLong(ImportedFiles.Entry::fingerprint)
+                .filter(writeIds::contains)
+                .forEach(committedIds::add);
+        if (committedIds.size() == writeIds.size()) {
+            return committedIds;
+        }
         Stream.concat(
                         snapshot.getTables().flatMap(table -> table.getManifests().stream()),
                         snapshot.getRetiredManifests().stream())
@@ -171,40 +277,5 @@ public final class MovedSources {
                     }
                 });
         return committedIds;
-    }
-
-    /** Never replaces a file: if a path is in use again, its source stays in directory, and this throws at the end. */
-    private void returnSources(Path directory) throws IOException {
-        List<String> fields = readPathsFile(directory);
-        IOException failure = null;
-        for (int index = 0; index < fields.size() - HEADER_FIELD_COUNT; index++) {
-            Path takenPath = directory.resolve(Integer.toString(index));
-            Path originalPath = importDirectory.resolve(fields.get(HEADER_FIELD_COUNT + index));
-            try {
-                if (FileLookups.exists(takenPath, LinkOption.NOFOLLOW_LINKS)) {
-                    Files.createDirectories(Objects.requireNonNull(originalPath.getParent()));
-                    Files.move(takenPath, originalPath);
-                }
-            } catch (IOException e) {
-                failure = e;
-            }
-        }
-        if (failure != null) {
-            throw failure;
-        }
-        FileTrees.deleteTree(directory);
-    }
-
-    /** A crash may have left directory without the file, in which case no source has been taken. */
-    private static List<String> readPathsFile(Path directory) throws IOException {
-        Path file = directory.resolve(PATHS_FILE_NAME);
-        List<String> fields = FileLookups.exists(file)
-                ? List.of(Files.readString(file).split("\0", -1))
-                : List.of(FORMAT_VERSION, "");
-        if (!fields.getFirst().equals(FORMAT_VERSION)) {
-            throw new IOException("%s has format version %s, and this build reads version %s"
-                    .formatted(file, fields.getFirst(), FORMAT_VERSION));
-        }
-        return fields;
     }
 }

@@ -11,6 +11,7 @@ import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.storage.external.PartitionPath.ValueParser;
@@ -37,13 +38,14 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
- * Coordinates one IMPORT FILES: every worker lists its tree; equal paths become one file; its holders link it and one
+ * Coordinates one IMPORT FILES: every worker lists its tree; equal paths become one file; its holders copy or link it and one
  * of them inspects it; other workers copy the files that have too few holders.
  */
 public final class TableImport {
@@ -87,8 +89,9 @@ public final class TableImport {
         ColumnCoverage coverage = options.coverage();
         List<Candidate> candidates = mergeListings(listing.responsesByWorker());
         if (options.isRecordOnly()) {
-            return recordSources(
-                    new Change.AddFiles(table.getId(), List.of(), WriteStatistics.EMPTY), candidates, false);
+            return new ImportResult(
+                    new Change.AddFiles(table.getId(), List.of(), WriteStatistics.EMPTY),
+                    recordSources(candidates, false));
         }
         List<Map<Column, Object>> pathValues = candidates.stream()
                 .map(candidate -> parsePathValues(path, candidate.entry.getPath(), coverage))
@@ -124,31 +127,35 @@ public final class TableImport {
             }
         }
         List<NewFile> replicatedFiles = addMissingReplicas(files);
+
+        List<Change.RecordImport> records = new ArrayList<>();
         if (options.isMove() && !files.isEmpty()) {
-            takeSources(path, listing.responsesByWorker());
+            takeSources(path, listing.responsesByWorker(), options.keepsHardLinks());
+            if (services.metadata().getSnapshot().getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
+                ByteString entry = ImportedFiles.encodeEntries(List.of(new ImportedFiles.Entry(0, writeId)));
+                records.add(new Change.RecordImport(ImportedFiles.MOVED_WRITES_ID, entry, false));
+            }
         }
-        Change.AddFiles addition = new Change.AddFiles(table.getId(), replicatedFiles, statistics);
         boolean isNewOnly = options.skippedFiles() != null;
         // No later listing finds a source that was taken from every worker.
-        if (options.isMove() && !isNewOnly && !listing.hasSkippedWorker()) {
-            return new ImportResult(addition, null);
+        if (!options.isMove() || isNewOnly || listing.hasSkippedWorker()) {
+            records.addAll(recordSources(candidates, isNewOnly));
         }
-        return recordSources(addition, candidates, isNewOnly);
+        return new ImportResult(new Change.AddFiles(table.getId(), replicatedFiles, statistics), records);
     }
 
-    private ImportResult recordSources(Change.AddFiles addition, List<Candidate> candidates, boolean isNewOnly) {
+    private List<Change.RecordImport> recordSources(List<Candidate> candidates, boolean isNewOnly) {
         List<ImportedFiles.Entry> sources = candidates.stream()
                 .map(candidate -> TreeListing.identifyFile(candidate.entry))
                 .toList();
-        return new ImportResult(
-                addition,
-                sources.isEmpty()
-                        ? null
-                        : new Change.RecordImport(table.getId(), ImportedFiles.encodeEntries(sources), isNewOnly));
+        return sources.isEmpty()
+                ? List.of()
+                : List.of(new Change.RecordImport(table.getId(), ImportedFiles.encodeEntries(sources), isNewOnly));
     }
 
-    private void takeSources(String path, Map<String, ListImportResponse> listings) {
-        Map<String, TakeSourcesRequest> requests = new TreeMap<>();
+    /** One worker goes first, so that of two concurrent statements with the same tree only one fails. */
+    private void takeSources(String path, Map<String, ListImportResponse> listings, boolean keepsHardLinks) {
+        NavigableMap<String, TakeSourcesRequest> requests = new TreeMap<>();
         listings.forEach((workerName, listing) -> {
             if (listing.getEntriesCount() > 0) {
                 requests.put(
@@ -157,10 +164,15 @@ public final class TableImport {
                                 .setWriteId(writeId)
                                 .setPath(path)
                                 .addAllEntries(listing.getEntriesList())
+                                .setKeepsHardLinks(keepsHardLinks)
                                 .build());
             }
         });
-        ImportRequests.sendRequests(services, ClusterServices.TAKE_SOURCES_MESSAGE, requests, Acknowledgement.parser());
+        String firstName = requests.firstKey();
+        for (Map<String, TakeSourcesRequest> step :
+                List.of(requests.headMap(firstName, true), requests.tailMap(firstName, false))) {
+            ImportRequests.sendRequests(services, ClusterServices.TAKE_SOURCES_MESSAGE, step, Acknowledgement.parser());
+        }
     }
 
     private List<Candidate> mergeListings(Map<String, ListImportResponse> responses) {
@@ -203,22 +215,21 @@ public final class TableImport {
         return candidates;
     }
 
-    /**
-     * The user may overwrite a source in place, and with it every replica that is linked to it. Unless isMove, one holder
-     * therefore copies it. A file with fewer than minimumCount holders gets such a copy on another worker anyway.
-     */
+    /** The user may overwrite a source in place, and with it every hard link to it. Unless isMove, each holder copies it. */
     private Map<String, LinkImportRequest> createLinkRequests(List<Candidate> candidates, ImportOptions options) {
         Map<Content, Integer> countsByContent = new HashMap<>();
         candidates.forEach(candidate -> countsByContent.merge(new Content(candidate.entry), 1, Integer::sum));
         LinkImportRequest template = ImportMessages.encodeLayout(WriteLayout.of(table)).toBuilder()
                 .addAllExcludedNames(options.coverage().excludedNames())
+                .setIsMove(options.isMove())
+                .setKeepsHardLinks(options.keepsHardLinks())
                 .build();
         Map<String, LinkImportRequest.Builder> builders = new HashMap<>();
         for (int index = 0; index < candidates.size(); index++) {
             Candidate candidate = candidates.get(index);
             String inspectorName = candidate.holderNames.get(
                     Math.floorMod(candidate.entry.getChecksum(), candidate.holderNames.size()));
-            boolean needsCopy = !options.isMove() && candidate.holderNames.size() >= minimumCount;
+
             Integer weight = countsByContent.remove(new Content(candidate.entry));
             for (String holderName : candidate.holderNames) {
                 builders.computeIfAbsent(holderName, _ -> template.toBuilder())
@@ -226,7 +237,7 @@ public final class TableImport {
                                 .setEntry(candidate.entry)
                                 .setFileId(FileIds.createFileId(writeId, index))
                                 .setShouldInspect(holderName.equals(inspectorName))
-                                .setShouldCopy(needsCopy && holderName.equals(inspectorName))
+                                .setShouldCopy(!options.isMove())
                                 .setStatisticsWeight(weight == null ? 0 : weight));
             }
         }

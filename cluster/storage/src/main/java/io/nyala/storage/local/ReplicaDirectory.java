@@ -129,7 +129,16 @@ public final class ReplicaDirectory {
 
     /** Whether the replica shares its inode with another path, such as the source of an import. */
     public boolean isHardLinked(long fileId) throws IOException {
-        return (Integer) Files.getAttribute(getPath(fileId), "unix:nlink") > 1;
+        return hasOtherLinks(getPath(fileId));
+    }
+
+    public static boolean hasOtherLinks(Path path) throws IOException {
+        return (Integer) Files.getAttribute(path, "unix:nlink") > 1;
+    }
+
+    /** Returns the path of the empty file that LinkedReplicaCopier writes when its work is done. */
+    public Path getLinksCopiedMarker() {
+        return ownerFile.resolveSibling("links-copied");
     }
 
     /** Calls fsync on a replica or on the source of one. */

@@ -5,6 +5,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parquet.footer.ExcludedFields;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
@@ -89,7 +90,10 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
             if (name != null) {
                 FileColumn source =
                         Objects.requireNonNull(opened.footer().schema().findColumn(name));
-                readers.add(new ColumnReader((FileColumn.Supported) source, column.type()));
+                readers.add(new ColumnReader(
+                        ExcludedFields.hideFields(
+                                (FileColumn.Supported) source, mapping.findExcludedFields(column.id())),
+                        column.type()));
             }
         }
         BatchFileReader batches =

@@ -62,7 +62,10 @@ public final class CacheKeyBuilder {
 
     private static List<@Nullable String> listStoredNames(PlanNode.TableScan scan, ColumnMapping mapping) {
         List<@Nullable String> names = new ArrayList<>();
-        scan.columns().forEach(column -> names.add(mapping.findName(column.tableColumnId())));
+        for (PlanNode.ScanColumn column : scan.columns()) {
+            names.add(mapping.findName(column.tableColumnId()));
+            names.add(mapping.findExcludedFields(column.tableColumnId()));
+        }
         return names;
     }
 }

@@ -3,6 +3,7 @@ package io.nyala.execution.scan;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.ExcludedFields;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.RowGroup;
@@ -64,10 +65,12 @@ final class ScanColumnSource {
             setConstant(null);
             return;
         }
-        if (!(Objects.requireNonNull(schema).findColumn(name) instanceof FileColumn.Supported stored)) {
+        if (!(Objects.requireNonNull(schema).findColumn(name) instanceof FileColumn.Supported whole)) {
             throw new ParquetFormatException("it has no column \"" + name + "\"");
         }
         constant = null;
+        FileColumn.Supported stored =
+                ExcludedFields.hideFields(whole, split.mapping().findExcludedFields(column.tableColumnId()));
         if (stored != readerColumn && !stored.equals(readerColumn)) {
             formerReadByteCount = getReadByteCount();
             FileColumn.Supported selected = stored;

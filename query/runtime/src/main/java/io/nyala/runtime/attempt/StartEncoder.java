@@ -237,6 +237,10 @@ final class StartEncoder {
             if (name != null) {
                 spec.putNamesByColumnId(column.tableColumnId(), name);
             }
+            String excludedFields = mapping.findExcludedFields(column.tableColumnId());
+            if (excludedFields != null) {
+                spec.putNamesByColumnId(ColumnMapping.getExcludedFieldsKey(column.tableColumnId()), excludedFields);
+            }
         }
         return spec.build();
     }

@@ -11,18 +11,26 @@ import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportFilesTest extends ClientTestBase {
     private static final List<DataType> ID_AND_NOTE = List.of(DataType.INTEGER, DataType.TEXT);
@@ -34,7 +42,7 @@ class ImportFilesTest extends ClientTestBase {
     }
 
     @Test
-    void linksTheTreesOfAllWorkersAndAddsMissingReplicas() throws Exception {
+    void copiesTheTreesOfAllWorkersAndAddsMissingReplicas() throws Exception {
         Path shared = writeFile(
                 getPath(0, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "one"));
         Files.createDirectories(getPath(1, "t/day=2026-01-01/site=a%2Fb+c"));
@@ -56,7 +64,7 @@ class ImportFilesTest extends ClientTestBase {
         execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t' (EXCLUDE_COLUMNS (extra))");
 
         assertThat(List.of(countLinks(shared), countLinks(getPath(1, "t/day=2026-01-01/site=a%2Fb+c/0.parquet"))))
-                .containsExactlyInAnyOrder(1, 2);
+                .containsExactly(1, 1);
         Files.delete(shared);
         assertThat(query("SELECT * FROM readings ORDER BY id"))
                 .containsExactly(
@@ -73,6 +81,7 @@ class ImportFilesTest extends ClientTestBase {
         List<Path> sources = writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 1);
         execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t'");
         for (Path source : sources) {
+            assertThat(countLinks(source)).as("links to %s", source).isEqualTo(1);
             Files.writeString(source, "a later export");
         }
         assertThat(query("SELECT id, note FROM readings")).containsExactly("1|a");
@@ -100,6 +109,94 @@ class ImportFilesTest extends ClientTestBase {
                 }
             });
         }
+    }
+
+    @Test
+    void moveCopiesASourceThatHasAnotherHardLink() throws Exception {
+        List<Path> links = new ArrayList<>();
+        for (Path source : writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 1)) {
+            links.add(Files.createLink(getPath(links.size(), "archived.parquet"), source));
+        }
+        execute("ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t' MOVE");
+        for (Path link : links) {
+            Files.writeString(link, "a later export");
+        }
+        assertThat(query("SELECT id, note FROM readings")).containsExactly("1|a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "MOVE", "(KEEP_HARD_LINKS) MOVE"})
+    void inspectsASourceAgainThatKeepsItsInodeSizeAndModificationTime(String options) throws Exception {
+        String statement = "ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t' " + options;
+        Path source = writeFile(getPath(0, "t/day=2026-01-01/0.parquet"), "id,site", ID_AND_NOTE, createRow(1L, "a"));
+        Path next = writeFile(getPath(0, "next.parquet"), "id,site", ID_AND_NOTE, createRow(2L, "b"));
+        FileTime modifiedTime = Files.getLastModifiedTime(source);
+        execute("BEGIN", statement, "ROLLBACK");
+        waitUntil(
+                "the source is back, without a replica",
+                () -> countLinks(source).equals(1));
+        Files.setLastModifiedTime(Files.write(source, Files.readAllBytes(next)), modifiedTime);
+        execute(statement);
+        assertThat(query("SELECT id, site FROM readings WHERE id = 2")).containsExactly("2|b");
+    }
+
+    @Test
+    void onlyOneOfTwoConcurrentMovesGetsASource() throws Exception {
+        String move = "ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t' MOVE";
+        try (Connection other = openConnection(1, Map.of());
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int id = 0; id < 5; id++) {
+                writeOnEveryWorker("t/day=2026-01-01/site=a/" + id + ".parquet", id);
+                for (Future<?> run : executor.invokeAll(
+                        List.<Callable<Object>>of(() -> query(connection, move), () -> query(other, move)))) {
+                    if (run.state() == Future.State.FAILED) {
+                        assertThat(((SQLException) run.exceptionNow()).getSQLState())
+                                .isIn("40001", "55006", "58P01");
+                    }
+                }
+            }
+        }
+        waitUntil("every source has been imported", () -> {
+            List<String> ids = query("SELECT DISTINCT id FROM readings");
+            if (ids.size() < 5) {
+                execute(move);
+            }
+            return ids.size() == 5;
+        });
+        assertThat(query("SELECT id FROM readings ORDER BY id")).containsExactly("0", "1", "2", "3", "4");
+    }
+
+    @Test
+    void failsIfAWorkerCannotLookUpThePath() throws Exception {
+        writeFile(getPath(0, "t/day=2026-01-01/site=a/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
+        Files.createDirectories(getPath(1, ""));
+        Files.createSymbolicLink(getPath(1, "t"), getPath(1, "t"));
+        assertImportFails("t", "58030")
+                .hasMessageContaining(cluster.getWorkerNames().get(1));
+    }
+
+    @Test
+    void returnsTheSourcesOfAnAbortedMoveOnceAnIoErrorHasEnded() throws Exception {
+        Path source =
+                writeFile(getPath(0, "t/day=2026-01-01/site=a/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
+        execute("BEGIN", "ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t' MOVE");
+        String workerName = cluster.getWorkerNames().getFirst();
+        Path pathsFile;
+        try (Stream<Path> writes =
+                Files.list(cluster.getImportDirectory(workerName).resolve(".moving-" + workerName))) {
+            pathsFile = writes.max(Comparator.comparing(
+                            path -> Long.valueOf(path.getFileName().toString())))
+                    .orElseThrow()
+                    .resolve("paths");
+        }
+        Path savedFile = Files.move(pathsFile, getPath(0, "saved"));
+        Files.createSymbolicLink(pathsFile, pathsFile);
+        execute("ROLLBACK");
+        waitUntil(
+                "the worker has met the error",
+                () -> cluster.readLog(workerName).contains(pathsFile.toString()));
+        Files.move(savedFile, pathsFile, StandardCopyOption.ATOMIC_MOVE);
+        waitUntil("the source is back", () -> Files.exists(source));
     }
 
     @Test

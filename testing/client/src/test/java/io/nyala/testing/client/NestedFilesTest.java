@@ -70,6 +70,25 @@ class NestedFilesTest extends LoadTestBase {
     }
 
     @Test
+    void anExcludedFieldIsNullAfterTheTableGainsItsName() throws Exception {
+        execute("CREATE TABLE t (stops struct(code integer)[])");
+        writeStops(
+                getImportPath("0.parquet"),
+                List.of("note", "code", "mile"),
+                List.of(DataType.TEXT, DataType.INTEGER, DataType.INTEGER),
+                "x",
+                1L,
+                7L);
+        execute(
+                "ALTER TABLE t IMPORT FILES FROM '" + schemaName + "' (EXCLUDE_COLUMNS *)",
+                "ALTER TABLE t ALTER COLUMN stops TYPE struct(code integer, mile integer, note date)[]");
+        assertThat(query("SELECT stops[1].mile FROM t")).containsExactly("null");
+        assertThat(query("SELECT stops[1] FROM t")).containsExactly("{\"code\":1,\"mile\":null,\"note\":null}");
+        execute("UPDATE t SET stops = stops");
+        assertThat(query("SELECT code, mile, note FROM t, unnest(stops)")).containsExactly("1|null|null");
+    }
+
+    @Test
     void loadsJsonFromCsvExactly() throws Exception {
         execute("CREATE TABLE t (prices map(text, numeric(4,1)))");
         assertLoadFails(writeText("a.csv", "prices\n\"{\"\"a\"\": 1.25}\"\n"), "cannot hold \"1.25\" exactly");

@@ -23,7 +23,6 @@ import io.nyala.storage.external.TreeDescription;
 import io.nyala.storage.local.StorageErrors;
 import io.nyala.vector.type.DataType;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,14 @@ final class FileImport {
     private static final String SKIP_HIDDEN_FILES = "skip_hidden_files";
     private static final String RECORD_ONLY = "record_only";
     private static final String ALL_RECORDED = "all_recorded";
-    private static final Set<String> OPTION_NAMES =
-            Set.of(ColumnCoverage.OPTION_NAME, SKIP_STOPPED_WORKERS, SKIP_HIDDEN_FILES, RECORD_ONLY, ALL_RECORDED);
+    private static final String KEEP_HARD_LINKS = "keep_hard_links";
+    private static final Set<String> OPTION_NAMES = Set.of(
+            ColumnCoverage.OPTION_NAME,
+            SKIP_STOPPED_WORKERS,
+            SKIP_HIDDEN_FILES,
+            RECORD_ONLY,
+            ALL_RECORDED,
+            KEEP_HARD_LINKS);
 
     private final StatementContext context;
     private final AlterAction.ImportFiles action;
@@ -52,6 +57,8 @@ final class FileImport {
         }
         if (action.isMove() && getBooleanOption(RECORD_ONLY, false)) {
             throw new NyalaException(SqlState.SYNTAX_ERROR, "option RECORD_ONLY cannot be combined with MOVE");
+        } else if (!action.isMove() && getBooleanOption(KEEP_HARD_LINKS, false)) {
+            throw new NyalaException(SqlState.SYNTAX_ERROR, "option KEEP_HARD_LINKS requires MOVE");
         }
     }
 
@@ -84,10 +91,10 @@ final class FileImport {
         warnings.sendWarnings(context.getSession());
         List<NewFile> files = result.addition().files();
         // A run that finds nothing new must not use up a metadata version or the load label.
-        if (!action.isNewOnly() || result.sources() != null) {
+        if (!action.isNewOnly() || !result.records().isEmpty()) {
             context.getTransaction().labelWrite(table);
             context.addChange(result.addition());
-            Optional.ofNullable(result.sources()).ifPresent(context::addChange);
+            result.records().forEach(context::addChange);
         }
         long rowCount = context.getTransaction()
                 .getReportedRowCount(
@@ -129,7 +136,8 @@ final class FileImport {
                 skippedFiles,
                 getBooleanOption(SKIP_STOPPED_WORKERS, action.isNewOnly()),
                 getBooleanOption(SKIP_HIDDEN_FILES, false),
-                getBooleanOption(RECORD_ONLY, false));
+                getBooleanOption(RECORD_ONLY, false),
+                getBooleanOption(KEEP_HARD_LINKS, false));
     }
 
     private FileStore getFileStore() {

@@ -68,7 +68,7 @@ class ReleasedDataTest {
             throws IOException, SQLException {
         extractArchive(archive, root);
         deleteOtherMetadata(root, source);
-        boolean hasLinkedReplicas = source == MetadataSource.ALL_NODES && hasEarlyImports(archive);
+        boolean hasLinkedReplicas = source == MetadataSource.ALL_NODES;
         List<Path> linkedReplicas = hasLinkedReplicas ? linkReplicas(root) : List.of();
         try (LocalCluster cluster = startOnFreePorts(root)) {
             try (Connection connection = cluster.openConnection(0)) {
@@ -76,7 +76,7 @@ class ReleasedDataTest {
                 checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
             }
             if (hasLinkedReplicas) {
-                waitUntilEachFileHasACopy(cluster, linkedReplicas);
+                waitUntilEachReplicaIsACopy(cluster, linkedReplicas);
             }
             try (Connection kim = DriverManager.getConnection(cluster.getJdbcUrl(1), "kim", "password of kim")) {
                 assertThat(formatRows(kim, "SELECT count(*) FROM freight.heavy"))
@@ -100,7 +100,7 @@ class ReleasedDataTest {
     }
 
     /**
-     * Whether the release neither copied nor recorded the files that it imported. The archives of later releases hold the
+     * Whether the release did not record the files that it imported. The archives of later releases hold the
      * imported source, which IMPORT NEW FILES must skip.
      */
     private static boolean hasEarlyImports(Path archive) {
@@ -120,17 +120,16 @@ class ReleasedDataTest {
         }
     }
 
-    private static void waitUntilEachFileHasACopy(LocalCluster cluster, List<Path> replicas) throws SQLException {
+    private static void waitUntilEachReplicaIsACopy(LocalCluster cluster, List<Path> replicas) throws SQLException {
         for (List<String> row : cluster.executeSql(0, "SELECT file_id FROM system.files")) {
             String fileName = ReplicaDirectory.getFileName(Long.parseLong(row.getFirst()));
-            Await.waitUntil("a replica of " + fileName + " is a copy", () -> {
+            Await.waitUntil("every replica of " + fileName + " is a copy", () -> {
                 for (Path replica : replicas) {
-                    if (replica.endsWith(fileName)
-                            && Files.getAttribute(replica, "unix:nlink").equals(1)) {
-                        return true;
+                    if (replica.endsWith(fileName) && ReplicaDirectory.hasOtherLinks(replica)) {
+                        return false;
                     }
                 }
-                return false;
+                return true;
             });
         }
     }

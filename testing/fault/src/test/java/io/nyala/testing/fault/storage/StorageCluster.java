@@ -2,8 +2,11 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 
+import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.testing.harness.LocalCluster;
+import io.nyala.vector.Batch;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +48,19 @@ record StorageCluster(LocalCluster nodes) implements AutoCloseable {
 
     String getName(int workerIndex) {
         return nodes.getWorkerNames().get(workerIndex);
+    }
+
+    /** Writes a file with one row into the directory "tree" of a worker's import directory. */
+    Path writeSource(int workerIndex, long id) throws IOException {
+        Path path = Files.createDirectories(
+                        nodes.getImportDirectory(getName(workerIndex)).resolve("tree"))
+                .resolve(id + ".parquet");
+        List<DataType> types = List.of(DataType.BIGINT);
+        try (BatchFileWriter writer = new BatchFileWriter(path, List.of("id"), types)) {
+            writer.writeBatch(Batch.fromRows(types, List.of(List.<Object>of(id))));
+            writer.finishFile();
+        }
+        return path;
     }
 
     Path getFileDirectory(String workerName) {

@@ -1,0 +1,162 @@
+package io.nyala.storage.external;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
+import io.nyala.common.FileTrees;
+import io.nyala.storage.local.BlockChecksums;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The directory in which one worker keeps the sources of one IMPORT FILES ... MOVE until its write is closed. Each source is
+ * named by its index in the paths file.
+ */
+record StagingDirectory(Path importDirectory, String workerName, long writeId) {
+    private static final String NAME_PREFIX = ".moving-";
+
+    /** Holds the format version, a CRC32C of the rest, the imported path, and the path of each source, separated by NUL. */
+    private static final String PATHS_FILE_NAME = "paths";
+
+    private static final String FORMAT_VERSION = "2";
+    private static final String VERSION_WITHOUT_CHECKSUM = "1";
+
+    /** Both are relative to the import directory. */
+    record SourcePaths(String rootPath, List<String> sourcePaths) {}
+
+    static List<StagingDirectory> listDirectories(Path importDirectory, String workerName) throws IOException {
+        Path parent = importDirectory.resolve(NAME_PREFIX + workerName);
+        return FileLookups.isDirectory(parent)
+                ? listNames(parent, "[0-9]*[0-9]").stream()
+                        .map(name -> new StagingDirectory(importDirectory, workerName, Long.parseLong(name)))
+                        .toList()
+                : List.of();
+    }
+
+    Path getPath() {
+        return importDirectory.resolve(NAME_PREFIX + workerName).resolve("%02d".formatted(writeId));
+    }
+
+    void createDirectory(SourcePaths paths) throws IOException {
+        Files.createDirectories(getPath());
+        String body = paths.rootPath + '\0' + String.join("\0", paths.sourcePaths);
+        String content = String.join("\0", FORMAT_VERSION, formatChecksum(body), body);
+        DurableFiles.replaceFile(getPath().resolve(PATHS_FILE_NAME), content.getBytes(StandardCharsets.UTF_8));
+        DurableFiles.syncPath(getPath().resolve(".."));
+        DurableFiles.syncPath(importDirectory);
+    }
+
+    Path getTakenPath(int index) {
+        return getPath().resolve(Integer.toString(index));
+    }
+
+    /** A crash may have left the directory without the file, in which case it has no source. */
+    SourcePaths readPaths() throws IOException {
+        Path file = getPath().resolve(PATHS_FILE_NAME);
+        if (!FileLookups.exists(file)) {
+            return new SourcePaths("", List.of());
+        }
+        List<String> fields = List.of(Files.readString(file).split("\0", -1));
+        String version = fields.getFirst();
+        if (!version.equals(FORMAT_VERSION) && !version.equals(VERSION_WITHOUT_CHECKSUM)) {
+            throw new IOException("%s has format version %s, and this build reads versions up to %s"
+                    .formatted(file, version, FORMAT_VERSION));
+        }
+        int rootIndex = version.equals(FORMAT_VERSION) ? 2 : 1;
+        if (fields.size() <= rootIndex
+                || (version.equals(FORMAT_VERSION)
+                        && !fields.get(1)
+                                .equals(formatChecksum(String.join("\0", fields.subList(2, fields.size())))))) {
+            throw new IOException(file + " does not match its checksum");
+        }
+        return new SourcePaths(fields.get(rootIndex), fields.subList(rootIndex + 1, fields.size()));
+    }
+
+    /** Returns the sources that any worker with this import directory has taken for the write. */
+    Set<String> listSourcesOfWrite() throws IOException {
+        Set<String> sourcePaths = new HashSet<>();
+        for (String name : listNames(importDirectory, NAME_PREFIX + "*")) {
+            sourcePaths.addAll(new StagingDirectory(importDirectory, name.substring(NAME_PREFIX.length()), writeId)
+                    .listTakenSources()
+                    .keySet());
+        }
+        return sourcePaths;
+    }
+
+    /**
+     * Moves the sources back, and deletes the directory. It can be repeated after an error. It never replaces a file: it
+     * returns false if a source stays because its path has other content now.
+     */
+    boolean returnSources() throws IOException {
+        boolean isComplete = true;
+        Set<Path> parents = new HashSet<>();
+        for (Map.Entry<String, Path> source : listTakenSources().entrySet()) {
+            Path originalPath = importDirectory.resolve(source.getKey());
+            Path parent = Objects.requireNonNull(originalPath.getParent());
+            try {
+                Files.createDirectories(parent);
+                Files.move(source.getValue(), originalPath);
+                parents.add(parent);
+            } catch (FileAlreadyExistsException _) {
+                if (Files.isRegularFile(originalPath, LinkOption.NOFOLLOW_LINKS)
+                        && Files.mismatch(source.getValue(), originalPath) < 0) {
+                    DurableFiles.syncPath(originalPath);
+                    parents.add(parent);
+                    Files.delete(source.getValue());
+                } else {
+                    isComplete = false;
+                }
+            }
+        }
+        for (Path parent : parents) {
+            DurableFiles.syncPath(parent);
+        }
+        if (isComplete && FileLookups.exists(getPath())) {
+            if (!listNames(getPath(), "[0-9]*").isEmpty()) {
+                throw new IOException(getPath() + " has sources that its file " + PATHS_FILE_NAME + " does not list");
+            }
+            FileTrees.deleteTree(getPath());
+        }
+        return isComplete;
+    }
+
+    /** Returns the present paths by the original ones. */
+    private Map<String, Path> listTakenSources() throws IOException {
+        List<String> sourcePaths = readPaths().sourcePaths;
+        Map<String, Path> takenPaths = new HashMap<>();
+        for (int index = 0; index < sourcePaths.size(); index++) {
+            if (FileLookups.exists(getTakenPath(index), LinkOption.NOFOLLOW_LINKS)) {
+                takenPaths.put(sourcePaths.get(index), getTakenPath(index));
+            }
+        }
+        return takenPaths;
+    }
+
+    private static List<String> listNames(Path directory, String glob) throws IOException {
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, glob)) {
+            paths.forEach(path -> names.add(String.valueOf(path.getFileName())));
+        } catch (DirectoryIteratorException e) {
+            throw new IOException("could not list " + directory, e);
+        }
+        return names;
+    }
+
+    private static String formatChecksum(String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        return HexFormat.of().toHexDigits(BlockChecksums.computeChecksum(bytes, 0, bytes.length));
+    }
+}

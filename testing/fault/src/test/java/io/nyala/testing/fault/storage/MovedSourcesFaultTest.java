@@ -1,0 +1,69 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** IMPORT FILES ... MOVE while the worker with the sources, or the coordinator, is down. */
+@Timeout(300)
+class MovedSourcesFaultTest {
+    private static final String MOVE = "ALTER TABLE t IMPORT FILES FROM 'tree' MOVE";
+
+    @Test
+    void sourcesFollowTheOutcomeOfTheirWrite(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 4, Map.of())) {
+            waitUntil(
+                    "the feature level has risen",
+                    () -> cluster.nodes().readLog("catalog-1").contains("Raising the feature level"));
+            checkCommitDuringOutageOfHolder(cluster);
+            checkDeathOfCoordinator(cluster);
+        }
+    }
+
+    private static void checkCommitDuringOutageOfHolder(StorageCluster cluster) throws Exception {
+        String holderName = cluster.getName(3);
+        Path source = cluster.writeSource(3, 1);
+        cluster.query("CREATE TABLE t (id bigint)");
+        try (Connection connection = cluster.nodes().openConnection(0)) {
+            LocalCluster.executeSql(connection, "BEGIN; " + MOVE);
+            cluster.nodes().killNodes(holderName);
+            LocalCluster.executeSql(connection, "COMMIT");
+        }
+        cluster.query("CREATE TABLE archive AS TABLE t");
+        cluster.query("DROP TABLE t");
+        for (int index = 0; index < 3; index++) {
+            cluster.waitUntilDiskMatchesMetadata(cluster.getName(index));
+        }
+        cluster.nodes().startNodes(holderName);
+        waitUntil("the holder has finished the write", () -> {
+            try (Stream<Path> writes =
+                    Files.list(cluster.nodes().getImportDirectory(holderName).resolve(".moving-" + holderName))) {
+                return writes.findAny().isEmpty();
+            }
+        });
+        assertThat(source).doesNotExist();
+    }
+
+    private static void checkDeathOfCoordinator(StorageCluster cluster) throws Exception {
+        Path source = cluster.writeSource(1, 2);
+        cluster.query("CREATE TABLE t (id bigint)");
+        try (Connection connection = cluster.nodes().openConnection(0)) {
+            LocalCluster.executeSql(connection, "BEGIN; " + MOVE);
+            cluster.nodes().killNodes(cluster.getName(0));
+        }
+        waitUntil("the source is back", () -> Files.exists(source));
+        waitUntil(
+                "the import succeeds",
+                () -> cluster.query(1, MOVE.replace("FILES", "NEW FILES")).isEmpty());
+        assertThat(cluster.query(1, "TABLE t")).containsExactly("2");
+    }
+}
