@@ -3,6 +3,7 @@ package io.nyala.topic;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
+import io.nyala.common.RepeatedErrors;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
@@ -41,6 +42,7 @@ public final class TopicSubscriber implements AutoCloseable {
     private final TopicSink sink;
     private final Executor applyExecutor;
     private final ControlLoop controlLoop;
+    private final RepeatedErrors applyErrors;
     private @Nullable Subscription subscription;
     private int attemptCount;
     private volatile boolean closed;
@@ -75,6 +77,7 @@ public final class TopicSubscriber implements AutoCloseable {
         this.sink = sink;
         this.applyExecutor = applyExecutor;
         this.controlLoop = transport.getControlLoop();
+        this.applyErrors = new RepeatedErrors("the updates of topic " + topic, controlLoop);
     }
 
     public void start() {
@@ -185,7 +188,9 @@ public final class TopicSubscriber implements AutoCloseable {
         }
         try {
             applyUpdate(update, source.address);
-        } catch (RuntimeException e) {
+            applyErrors.recordSuccess();
+        } catch (RuntimeException | Error e) {
+            applyErrors.recordFailure(e);
             LOG.warn("Cannot apply an update of topic {} from {}: {}", topic, source.address, e.toString());
             controlLoop.execute(() -> endSubscription(source));
             return;

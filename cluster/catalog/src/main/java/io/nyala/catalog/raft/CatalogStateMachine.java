@@ -6,6 +6,7 @@ import io.nyala.catalog.state.CatalogImage;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.DurableFiles;
 import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.store.BlobSpiller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -41,6 +42,7 @@ final class CatalogStateMachine extends BaseStateMachine {
 
     private final CatalogStore store;
     private final SnapshotPolicy policy;
+    private final BlobSpiller spiller;
     private final Executor backgroundExecutor;
     private final Runnable leadershipListener;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
@@ -50,9 +52,14 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile @Nullable Path installationDirectory;
 
     CatalogStateMachine(
-            CatalogStore store, SnapshotPolicy policy, Executor backgroundExecutor, Runnable leadershipListener) {
+            CatalogStore store,
+            SnapshotPolicy policy,
+            BlobSpiller spiller,
+            Executor backgroundExecutor,
+            Runnable leadershipListener) {
         this.store = store;
         this.policy = policy;
+        this.spiller = spiller;
         this.backgroundExecutor = backgroundExecutor;
         this.leadershipListener = leadershipListener;
     }
@@ -131,7 +138,8 @@ final class CatalogStateMachine extends BaseStateMachine {
             throw new UncheckedIOException(e);
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        policy.recordEntry(data.size(), System.nanoTime() - startNanos);
+        long elapsedNanos = System.nanoTime() - startNanos;
+        policy.recordEntry(data.size() + spiller.limitHeap(store::forEachBlob), elapsedNanos);
         if (policy.isSnapshotDue() && runningSnapshot.isDone()) {
             startSnapshot(TermIndex.valueOf(entry));
         }

@@ -16,6 +16,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.store.BlobSpiller;
 import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.rpc.InboundMessage;
@@ -244,6 +245,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         CatalogStateMachine stateMachine = new CatalogStateMachine(
                 store,
                 new SnapshotPolicy(config.snapshotEntryCount(), config.snapshotApplyTime()),
+                new BlobSpiller(config.dataDirectory()),
                 executor,
                 service::checkLeadership);
         replica =

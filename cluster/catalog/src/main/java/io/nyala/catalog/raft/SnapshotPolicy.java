@@ -36,7 +36,7 @@ final class SnapshotPolicy {
         this.maxEntryCount = maxEntryCount;
     }
 
-    synchronized void recordEntry(int sizeBytes, long elapsedNanos) {
+    synchronized void recordEntry(long sizeBytes, long elapsedNanos) {
         entryCount++;
         logBytes += sizeBytes;
         applyNanos += elapsedNanos;

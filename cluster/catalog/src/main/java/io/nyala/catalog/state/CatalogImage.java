@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.pcollections.TreePMap;
 
 /** Everything that a catalog replica has applied, as one immutable value that can be written while commits go on. */
@@ -42,8 +43,8 @@ public final class CatalogImage {
     public void writeImage(Path file) throws IOException {
         Map<Integer, BlobId> sketchIds = new TreeMap<>();
         sketches.sketchesByTableId().forEach((tableId, blob) -> sketchIds.put(tableId, blob.getId()));
-        List<Blob> references = new ArrayList<>(sketches.sketchesByTableId().values());
-        state.forEachBlob(references::add);
+        List<Blob> references = new ArrayList<>();
+        forEachBlob(references::add);
         Map<BlobId, Blob> distinctBlobs = Blob.indexBlobs(references);
         List<Blob> blobs = new ArrayList<>(List.of(
                 new Blob(StateCodec.encodeRoot(state)),
@@ -51,5 +52,10 @@ public final class CatalogImage {
         blobs.addAll(distinctBlobs.values());
         PackFile.write(file, blobs);
         references.forEach(blob -> blob.moveTo(Blob.requireBlob(distinctBlobs, blob.getId())));
+    }
+
+    void forEachBlob(Consumer<Blob> action) {
+        sketches.sketchesByTableId().values().forEach(action);
+        state.forEachBlob(action);
     }
 }

@@ -61,6 +61,17 @@ public final class CatalogStore implements TopicSource {
         return image.state;
     }
 
+    /** Passes each blob that the state, the sketches or a running adoption holds. Call on the applying thread. */
+    public void forEachBlob(Consumer<Blob> action) {
+        image.forEachBlob(action);
+        adoptedBlobs.values().forEach(action);
+    }
+
+    /** Whether a read has found a file with blobs of the state or the sketches to be corrupt. */
+    public boolean hasBlobInCorruptFile() {
+        return Blob.hasBlobInCorruptFile(image::forEachBlob);
+    }
+
     /** Returns null in the middle of an adoption, whose blobs an image would lack. Call on the applying thread. */
     public @Nullable CatalogImage findImage() {
         return adoptedBlobs.isEmpty() ? image : null;

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
@@ -45,6 +46,8 @@ final class CommitProcessor {
             return findEarlierOutcome()
                     .map(response -> new Outcome(response, null, baseSketches))
                     .orElseGet(this::applyChanges);
+        } catch (CorruptBlobException e) {
+            throw e;
         } catch (RuntimeException e) {
             NyalaException error = NyalaException.from(e);
             if (error.getSqlState() == SqlState.INTERNAL_ERROR) {

@@ -4,31 +4,79 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable bytes that are addressed by their hash: a manifest, a table definition, a column mapping or a key chunk. A new
- * blob is on the heap, and moves to a memory-mapped file at the next checkpoint without its holders noticing.
+ * blob is on the heap, and moves to a memory-mapped file at the next checkpoint without its holders noticing. The kernel may
+ * read a mapped page from the disk again at any time, so readers of a stored blob get a verified copy.
  */
 public final class Blob {
-    /** A mapped ByteBuffer would retain this segment too, and more than double the heap of a blob. */
-    private volatile MemorySegment content;
+    private static final LongAdder CREATED_BYTES = new LongAdder();
+    private static final ThreadLocal<long[]> THREAD_CREATED_BYTES = ThreadLocal.withInitial(() -> new long[1]);
+
+    private volatile Content content;
 
     private volatile @Nullable BlobId id;
 
-    public Blob(ByteString content) {
-        this.content = MemorySegment.ofArray(content.toByteArray());
+    private sealed interface Content {}
+
+    private record HeapContent(byte[] bytes) implements Content {}
+
+    private static final class StoredContent implements Content {
+        final BlobFile file;
+        final long offset;
+        final int length;
+        final int checksum;
+        volatile @Nullable WeakReference<byte[]> verifiedCopy;
+
+        StoredContent(BlobFile file, long offset, int length, int checksum) {
+            this.file = file;
+            this.offset = offset;
+            this.length = length;
+            this.checksum = checksum;
+        }
     }
 
-    public Blob(BlobId id, MemorySegment mappedContent) {
+    public Blob(ByteString content) {
+        this.content = new HeapContent(content.toByteArray());
+        CREATED_BYTES.add(content.size());
+        THREAD_CREATED_BYTES.get()[0] += content.size();
+    }
+
+    /** @param checksum the value of getChecksum when the blob was written */
+    public Blob(BlobId id, BlobFile file, long offset, int length, int checksum) {
         this.id = id;
-        this.content = mappedContent;
+        this.content = new StoredContent(file, offset, length, checksum);
+    }
+
+    /** Returns the size of all blobs that this process has created on the heap, which bounds the growth of any state. */
+    public static long getCreatedBytes() {
+        return CREATED_BYTES.sum();
+    }
+
+    /** Returns the part of getCreatedBytes that the calling thread has created. */
+    public static long getThreadCreatedBytes() {
+        return THREAD_CREATED_BYTES.get()[0];
+    }
+
+    /** @param blobs passes each blob to its argument. It is not called in a process that has seen no corrupt file. */
+    public static boolean hasBlobInCorruptFile(Consumer<Consumer<Blob>> blobs) {
+        AtomicBoolean isFound = new AtomicBoolean();
+        if (BlobFile.isAnyCorrupt()) {
+            blobs.accept(blob -> isFound.compareAndSet(false, blob.isInCorruptFile()));
+        }
+        return isFound.get();
     }
 
     public static Map<BlobId, Blob> indexBlobs(Collection<Blob> blobs) {
@@ -56,22 +104,72 @@ public final class Blob {
         return knownId;
     }
 
-    /** Returns a little-endian buffer with its own position. The caller must not write to it. */
+    /** Returns a little-endian buffer with its own position. The caller must not write to it.
+     *
+     * @throws CorruptBlobException if the stored content does not match its checksum
+     */
     public ByteBuffer getContent() {
-        return content.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        byte[] bytes = switch (content) {
+            case HeapContent heap -> heap.bytes;
+            case StoredContent stored -> readVerifiedCopy(stored);
+        };
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** Returns the content without copying it. */
+    /** Like getContent. */
     public ByteString getBytes() {
         return UnsafeByteOperations.unsafeWrap(getContent());
     }
 
     public int getSizeBytes() {
-        return (int) content.byteSize();
+        return switch (content) {
+            case HeapContent heap -> heap.bytes.length;
+            case StoredContent stored -> stored.length;
+        };
+    }
+
+    /** Returns the CRC32C of the id and the content. That of a stored blob is never computed again. */
+    public int getChecksum() {
+        return switch (content) {
+            case HeapContent heap -> computeChecksum(heap.bytes);
+            case StoredContent stored -> stored.checksum;
+        };
+    }
+
+    public boolean isOnHeap() {
+        return content instanceof HeapContent;
+    }
+
+    /** Whether a read of this or another blob in the same file has failed. */
+    public boolean isInCorruptFile() {
+        return content instanceof StoredContent stored && stored.file.isCorrupt();
     }
 
     /** Reads from the storage of copy from now on, whose content must be equal. */
     public void moveTo(Blob copy) {
         content = copy.content;
+    }
+
+    private byte[] readVerifiedCopy(StoredContent stored) {
+        WeakReference<byte[]> reference = stored.verifiedCopy;
+        byte[] bytes = reference == null ? null : reference.get();
+        if (bytes == null) {
+            bytes = stored.file.copyBytes(stored.offset, stored.length);
+            if (computeChecksum(bytes) != stored.checksum) {
+                throw stored.file.markCorrupt(stored.offset);
+            }
+            stored.verifiedCopy = new WeakReference<>(bytes);
+        }
+        return bytes;
+    }
+
+    private int computeChecksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(getId().high())
+                .putLong(getId().low())
+                .array());
+        checksum.update(bytes);
+        return (int) checksum.getValue();
     }
 }

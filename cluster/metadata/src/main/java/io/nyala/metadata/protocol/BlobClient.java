@@ -80,6 +80,7 @@ public record BlobClient(RpcTransport transport, NodeAddress address, Executor e
                 .thenComposeAsync(
                         root -> {
                             Map<BlobId, Blob> blobs = base.indexBlobs();
+                            blobs.values().removeIf(Blob::isInCorruptFile);
                             List<BlobId> missingIds = StateCodec.readBlobIds(root).stream()
                                     .filter(blobId -> !blobs.containsKey(blobId))
                                     .distinct()

@@ -38,11 +38,17 @@ public final class BlobServer implements AutoCloseable {
         this.stateSource = stateSource;
         transport.registerHandler(
                 MetadataMessages.FETCH_ROOT,
-                message -> executor.execute(() -> {
-                    MetadataState state = stateSource.get();
-                    state.forEachBlob(this::offerBlob);
-                    message.respond(Payloads.wrap(StateCodec.encodeRoot(state)));
-                }));
+                message -> CompletableFuture.runAsync(
+                                () -> {
+                                    MetadataState state = stateSource.get();
+                                    state.forEachBlob(this::offerBlob);
+                                    message.respond(Payloads.wrap(StateCodec.encodeRoot(state)));
+                                },
+                                executor)
+                        .exceptionally(error -> {
+                            message.respondWithError(NyalaException.from(error));
+                            return null;
+                        }));
         transport.registerHandler(MetadataMessages.FETCH_BLOBS, message -> {
             List<BlobId> blobIds = BlobClient.decodeIds(message.parsePayload(BlobRequest.parser()));
             message.respondWhenComplete(CompletableFuture.supplyAsync(() -> readBlobs(blobIds), executor));

@@ -3,6 +3,7 @@ package io.nyala.metadata.store;
 import com.google.protobuf.ByteString;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
+import io.nyala.common.RepeatedErrors;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.state.Delta;
@@ -45,6 +46,8 @@ public final class FileReplicaStorage implements ReplicaStorage {
     private final Path checkpointPath;
     private final Executor checkpointExecutor;
     private final PackDirectory packs;
+    private final BlobSpiller spiller;
+    private final RepeatedErrors checkpointErrors = new RepeatedErrors("a metadata checkpoint", System::nanoTime);
     private final double checkpointFactor = ThreadLocalRandom.current().nextDouble(1, 2);
     private volatile int rootBytes;
     private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
@@ -58,6 +61,7 @@ public final class FileReplicaStorage implements ReplicaStorage {
         this.checkpointPath = directory.resolve("checkpoint");
         this.checkpointExecutor = checkpointExecutor;
         this.packs = new PackDirectory(directory);
+        this.spiller = new BlobSpiller(directory);
     }
 
     @Override
@@ -77,6 +81,7 @@ public final class FileReplicaStorage implements ReplicaStorage {
                             MetadataEditor.applyDelta(state, delta, Blob.indexBlobs(entry.externalBlobs()));
                     replayListener.accept(result);
                     state = result.state();
+                    logBytes += spiller.limitHeap(state::forEachBlob);
                 }
                 logBytes += getReplayCost(entry);
             }
@@ -109,7 +114,8 @@ public final class FileReplicaStorage implements ReplicaStorage {
             log = new DeltaLogFile(directory.resolve("log-" + ++logNumber));
         }
         log.appendDeltas(deltas);
-        logBytes += deltas.stream().mapToLong(FileReplicaStorage::getReplayCost).sum();
+        logBytes += deltas.stream().mapToLong(FileReplicaStorage::getReplayCost).sum()
+                + spiller.limitHeap(versions.getLast().state()::forEachBlob);
         if (logBytes >= checkpointFactor * Math.max(MIN_CHECKPOINT_LOG_BYTES, rootBytes)
                 && runningCheckpoint.isDone()) {
             close();
@@ -208,7 +214,9 @@ public final class FileReplicaStorage implements ReplicaStorage {
                 () -> {
                     try {
                         writeCheckpoint(state, candidatePacks, lastCoveredLogNumber);
-                    } catch (IOException e) {
+                        checkpointErrors.recordSuccess();
+                    } catch (IOException | RuntimeException | Error e) {
+                        checkpointErrors.recordFailure(e);
                         LOG.warn(
                                 "Cannot write a metadata checkpoint in {}, so its logs are kept: {}",
                                 directory,

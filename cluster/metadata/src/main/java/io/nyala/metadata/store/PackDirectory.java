@@ -42,7 +42,7 @@ final class PackDirectory {
                 PackFile pack = PackFile.open(file.getValue());
                 packs.add(pack);
                 blobs.putAll(Blob.indexBlobs(pack.readBlobs()));
-            } catch (IOException e) {
+            } catch (PackFile.CorruptPackException e) {
                 LOG.warn("Discarding a damaged metadata file, whose content will be fetched again: {}", e.getMessage());
                 Files.delete(file.getValue());
             }
@@ -68,7 +68,7 @@ final class PackDirectory {
         boolean mergesSmallPacks =
                 candidatePacks.stream().filter(PackDirectory::isSmall).count() > MAX_SMALL_PACK_COUNT;
         for (PackFile pack : candidatePacks) {
-            List<Blob> liveBlobs = pack.readBlobs().stream()
+            List<Blob> liveBlobs = pack.readReusableBlobs().stream()
                     .filter(blob -> unstoredBlobs.containsKey(blob.getId()))
                     .toList();
             if (liveBlobs.stream().mapToLong(PackFile::getStoredSize).sum() * 2 < pack.getSizeBytes()

@@ -4,12 +4,12 @@ import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobFile;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.blob.CorruptBlobException;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -21,7 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of blobs that is read through a memory mapping. It holds a magic number, the format version, the
@@ -33,23 +33,28 @@ public final class PackFile {
     private static final int HEADER_BYTES = 12;
     private static final int INDEX_ENTRY_BYTES = 24;
 
-    private final Path path;
-    private final MemorySegment mapping;
+    private final BlobFile file;
 
-    private PackFile(Path path) throws IOException {
-        this.path = path;
-        try (FileChannel channel = FileChannel.open(path)) {
-            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+    /** The file was read, and is not what was written. Other IOExceptions say nothing about its content. */
+    public static final class CorruptPackException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        CorruptPackException(Path path, @Nullable Throwable cause) {
+            super(path + " is truncated, corrupt or not a metadata file", cause);
         }
     }
 
-    /** Opens a pack and verifies every checksum. The mapping lasts as long as any of its blobs, even after deletion. */
+    private PackFile(Path path) throws IOException {
+        file = new BlobFile(path);
+    }
+
+    /** Opens a pack and verifies every checksum. */
     public static PackFile open(Path path) throws IOException {
         PackFile pack = new PackFile(path);
         try {
-            ByteBuffer header = pack.mapping.asSlice(0, HEADER_BYTES).asByteBuffer();
+            ByteBuffer header = ByteBuffer.wrap(pack.file.copyBytes(0, HEADER_BYTES));
             if (header.getInt() != MAGIC) {
-                throw new IOException(path + " is not a metadata file");
+                throw new CorruptPackException(path, null);
             }
             int formatVersion = header.getInt();
             if (formatVersion != FORMAT_VERSION) {
@@ -58,16 +63,9 @@ public final class PackFile {
                         path + " has format version " + formatVersion + ", but this release reads version "
                                 + FORMAT_VERSION);
             }
-            ByteBuffer index = pack.getIndex();
-            List<Blob> blobs = pack.readBlobs();
-            for (int blobIndex = 0; blobIndex < blobs.size(); blobIndex++) {
-                if (computeChecksum(blobs.get(blobIndex))
-                        != index.getInt((blobIndex + 1) * INDEX_ENTRY_BYTES - Integer.BYTES)) {
-                    throw new IOException(path + " is corrupt: blob " + blobIndex + " does not match its checksum");
-                }
-            }
-        } catch (IndexOutOfBoundsException e) {
-            throw new IOException(path + " is truncated or corrupt", e);
+            pack.readBlobs().forEach(Blob::getContent);
+        } catch (CorruptBlobException e) {
+            throw new CorruptPackException(path, e);
         }
         return pack;
     }
@@ -89,7 +87,7 @@ public final class PackFile {
                 output.writeLong(blob.getId().high());
                 output.writeLong(blob.getId().low());
                 output.writeInt(blob.getSizeBytes());
-                output.writeInt(computeChecksum(blob));
+                output.writeInt(blob.getChecksum());
             }
             for (Blob blob : blobs) {
                 blob.getBytes().writeTo(output);
@@ -108,45 +106,46 @@ public final class PackFile {
     }
 
     public Path getPath() {
-        return path;
+        return file.getPath();
     }
 
     public long getSizeBytes() {
-        return mapping.byteSize();
+        return file.getSizeBytes();
     }
 
-    /** Returns new Blob objects in the order in which they were written. The pack keeps no index on the heap. */
+    /**
+     * Returns new Blob objects in the order in which they were written. The pack keeps no index on the heap. A corrupt id
+     * or checksum shows when its blob is read.
+     */
     public List<Blob> readBlobs() {
-        ByteBuffer index = getIndex();
+        long blobCount = ByteBuffer.wrap(file.copyBytes(HEADER_BYTES - Integer.BYTES, Integer.BYTES))
+                .getInt();
+        ByteBuffer index = ByteBuffer.wrap(file.copyBytes(HEADER_BYTES, blobCount * INDEX_ENTRY_BYTES));
         List<Blob> blobs = new ArrayList<>();
         long offset = (long) HEADER_BYTES + index.remaining();
         while (index.hasRemaining()) {
             BlobId blobId = new BlobId(index.getLong(), index.getLong());
             int length = index.getInt();
-            index.position(index.position() + Integer.BYTES);
-            blobs.add(new Blob(blobId, mapping.asSlice(offset, length)));
+            blobs.add(new Blob(blobId, file, offset, length, index.getInt()));
             offset += length;
         }
+        if (offset != file.getSizeBytes()) {
+            throw file.markCorrupt(HEADER_BYTES);
+        }
         return blobs;
+    }
+
+    /** Returns no blobs if a read of this pack has failed. */
+    List<Blob> readReusableBlobs() {
+        try {
+            return file.isCorrupt() ? List.of() : readBlobs();
+        } catch (CorruptBlobException _) {
+            return List.of();
+        }
     }
 
     /** Returns the bytes that blob takes in a pack. */
     static long getStoredSize(Blob blob) {
         return blob.getSizeBytes() + (long) INDEX_ENTRY_BYTES;
-    }
-
-    private ByteBuffer getIndex() {
-        long blobCount = mapping.asSlice(0, HEADER_BYTES).asByteBuffer().getInt(HEADER_BYTES - Integer.BYTES);
-        return mapping.asSlice(HEADER_BYTES, blobCount * INDEX_ENTRY_BYTES).asByteBuffer();
-    }
-
-    private static int computeChecksum(Blob blob) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(blob.getId().high())
-                .putLong(blob.getId().low())
-                .array());
-        checksum.update(blob.getContent());
-        return (int) checksum.getValue();
     }
 }

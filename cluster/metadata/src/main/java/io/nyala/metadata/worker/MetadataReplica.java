@@ -3,10 +3,12 @@ package io.nyala.metadata.worker;
 import com.google.protobuf.ByteString;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
+import io.nyala.common.RepeatedErrors;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.state.Histories;
@@ -22,6 +24,7 @@ import io.nyala.topic.TopicSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +41,9 @@ import org.slf4j.LoggerFactory;
 final class MetadataReplica implements TopicSource {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataReplica.class);
     private static final int RETAINED_LOG_BYTES = 1 << 20;
+    /** A batch retains the state after each of its deltas, and each of those may have rewritten a table's manifests. */
+    private static final long MAX_BATCH_BLOB_BYTES = 8 << 20;
+
     private static final long STORAGE_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Completes with the reason once this replica must serve no more. */
@@ -49,6 +55,7 @@ final class MetadataReplica implements TopicSource {
     private volatile boolean incomplete;
     private final ReplicaStorage storage;
     private final MonotonicClock clock;
+    private final RepeatedErrors storageErrors;
     private final TopicLog recentLog = new TopicLog(0, RETAINED_LOG_BYTES);
     private final List<Consumer<MetadataSnapshot>> snapshotListeners = new CopyOnWriteArrayList<>();
     private final DeletionQueue deletions;
@@ -64,6 +71,7 @@ final class MetadataReplica implements TopicSource {
         this.storage = runtime.storage();
         this.rules = runtime.rules();
         this.clock = transport.getControlLoop();
+        this.storageErrors = new RepeatedErrors("the storage of metadata", clock);
         this.deletions = deletions;
         state = storage.loadState(version -> {
             appendToRecentLog(version);
@@ -125,14 +133,22 @@ final class MetadataReplica implements TopicSource {
         if (haltReason.isDone()) {
             throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, haltReason.join());
         }
+        Iterator<ByteString> remainingDeltas = deltas.iterator();
+        while (remainingDeltas.hasNext()) {
+            applyBatch(remainingDeltas, externalBlobs);
+        }
+    }
+
+    private void applyBatch(Iterator<ByteString> deltas, Map<BlobId, Blob> externalBlobs) {
+        long endCreatedBytes = Blob.getThreadCreatedBytes() + MAX_BATCH_BLOB_BYTES;
         List<MetadataEditor.Result> versions = new ArrayList<>();
         MetadataState newState = state;
         boolean isWitness = false;
-        for (ByteString delta : deltas) {
-            versions.add(MetadataEditor.applyDelta(newState, delta, externalBlobs));
+        do {
+            versions.add(MetadataEditor.applyDelta(newState, deltas.next(), externalBlobs));
             newState = versions.getLast().state();
             isWitness |= newState.getWitnesses().includesWorker(workerName);
-        }
+        } while (deltas.hasNext() && Blob.getThreadCreatedBytes() < endCreatedBytes);
         versions.forEach(this::appendToRecentLog);
         publishState(newState);
         storeVersions(versions, isWitness);
@@ -151,7 +167,11 @@ final class MetadataReplica implements TopicSource {
             return false;
         }
         replaceState(newState);
-        deletions.addDeletions(SkippedDeletions.findDeletions(oldState, newState, workerName));
+        try {
+            deletions.addDeletions(SkippedDeletions.findDeletions(oldState, newState, workerName));
+        } catch (CorruptBlobException e) {
+            LOG.warn("Leaving the files of skipped deletions to the inventory: {}", e.getMessage());
+        }
         return true;
     }
 
@@ -177,6 +197,18 @@ final class MetadataReplica implements TopicSource {
             recordStorageFailure(e);
         }
         haltReason.complete(reason);
+    }
+
+    /** Takes the content of the blobs in corrupt files from copy, as far as it has them. */
+    void repairBlobs(MetadataState copy) {
+        if (Blob.hasBlobInCorruptFile(state::forEachBlob)) {
+            Map<BlobId, Blob> copiedBlobs = copy.indexBlobs();
+            state.forEachBlob(blob -> {
+                if (blob.isInCorruptFile()) {
+                    blob.moveTo(copiedBlobs.getOrDefault(blob.getId(), blob));
+                }
+            });
+        }
     }
 
     /** Makes the state durable again after a disk error, at most once in STORAGE_RETRY_NANOS. */
@@ -225,17 +257,19 @@ final class MetadataReplica implements TopicSource {
                 storage.syncLog();
                 markDurable();
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | Error e) {
             recordStorageFailure(e);
         }
     }
 
-    private void storeWholeState() {
+    /** Also replaces the corrupt files. */
+    void storeWholeState() {
         try {
             storage.replaceState(state);
             storageFailed = false;
             markDurable();
-        } catch (IOException e) {
+            storageErrors.recordSuccess();
+        } catch (IOException | RuntimeException | Error e) {
             recordStorageFailure(e);
         }
     }
@@ -245,16 +279,24 @@ final class MetadataReplica implements TopicSource {
         durabilityListener.run();
     }
 
-    private void recordStorageFailure(IOException error) {
-        LOG.error(
-                "Cannot store metadata version {}, which is kept in memory: {}", state.getVersion(), error.toString());
+    /** Any failure may leave a gap in the stored log, after which no append is durable. */
+    private void recordStorageFailure(Throwable error) {
         storageFailed = true;
         storageFailureNanos = clock.getNanos();
+        storageErrors.recordFailure(error);
+        LOG.error(
+                "Cannot store metadata version {}, which is kept in memory: {}", state.getVersion(), error.toString());
     }
 
     private void publishState(MetadataState newState) {
         clusterIdentity.setId(newState.getLineage().getClusterId());
         state = newState;
-        snapshotListeners.forEach(listener -> listener.accept(newState));
+        for (Consumer<MetadataSnapshot> listener : snapshotListeners) {
+            try {
+                listener.accept(newState);
+            } catch (RuntimeException | Error e) {
+                LOG.error("A listener has failed at metadata version {}", newState.getVersion(), e);
+            }
+        }
     }
 }

@@ -51,6 +51,8 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     private final Supplier<List<NodeAddress>> blobSources;
     private final BlobServer blobServer;
     private final TopicSubscriber subscriber;
+    private CompletableFuture<?> runningRepair = CompletableFuture.completedFuture(null);
+    private int repairCount;
 
     @GuardedBy("this")
     private CompletableFuture<MetadataState> runningCopy = CompletableFuture.completedFuture(MetadataState.INITIAL);
@@ -81,6 +83,19 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
 
     void resubscribe() {
         subscriber.resubscribe();
+    }
+
+    /** Starts to replace the content of files that a read has found to be corrupt. Call on the control loop. */
+    void repairCorruptFiles() {
+        if (!runningRepair.isDone() || !Blob.hasBlobInCorruptFile(replica.getState()::forEachBlob)) {
+            return;
+        }
+        List<NodeAddress> sources = blobSources.get();
+        if (!sources.isEmpty()) {
+            NodeAddress source = sources.get(Math.floorMod(repairCount++, sources.size()));
+            LOG.error("A metadata file is corrupt; copying its content from {}", source);
+            runningRepair = copyState(source).thenRunAsync(replica::storeWholeState, runtime.applyExecutor());
+        }
     }
 
     /**
@@ -186,6 +201,7 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                     .fetchState(replica.getState(), this::storeBlobs)
                     .thenApplyAsync(
                             copy -> {
+                                replica.repairBlobs(copy);
                                 if (replica.advanceTo(copy)) {
                                     subscriber.resubscribe();
                                 }

@@ -304,6 +304,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             verifyState();
             sendAborts();
             durabilityWaiters.sendRequest();
+            synchronizer.repairCorruptFiles();
             if (replica.hasStorageFailed()) {
                 runtime.applyExecutor().execute(replica::retryStorage);
             }

@@ -1,0 +1,46 @@
+package io.nyala.common;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends a node that an Error has left unable to work, so that its peers and its supervisor notice. Thread-safe. */
+public final class FatalErrors {
+    /** The same status as that of -XX:+ExitOnOutOfMemoryError. */
+    public static final int EXIT_STATUS = 3;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
+
+    private static volatile boolean isExitEnabled;
+
+    private FatalErrors() {}
+
+    /** Call once in a process that is one node. In any other process, such as a test, fatal errors are only logged. */
+    public static void enableExit() {
+        isExitEnabled = true;
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> reportFailure(thread.getName(), error));
+    }
+
+    /**
+     * Reports that error has escaped all handlers of activity. An Error can strike between any two updates of shared
+     * state, and in the cleanup too, so it is fatal. The exception is StackOverflowError, which a client's input can
+     * cause.
+     */
+    public static void reportFailure(String activity, Throwable error) {
+        if (error instanceof Error && !(error instanceof StackOverflowError)) {
+            exitProcess(activity, error);
+        } else {
+            LOG.error("Unhandled failure in {}", activity, error);
+        }
+    }
+
+    /** Halts without shutdown hooks, which would wait for the threads that have failed. */
+    public static void exitProcess(String activity, Throwable cause) {
+        try {
+            LOG.error("This node cannot work after a failure in {}, and exits", activity, cause);
+        } finally {
+            if (isExitEnabled) {
+                Runtime.getRuntime().halt(EXIT_STATUS);
+            }
+        }
+    }
+}
