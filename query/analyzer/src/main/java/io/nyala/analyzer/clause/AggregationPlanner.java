@@ -3,6 +3,7 @@ package io.nyala.analyzer.clause;
 import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.expression.DeferredPlanner;
+import io.nyala.analyzer.expression.ExpressionBinder;
 import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.DeferredExpression;
 import io.nyala.analyzer.scope.Placeholders;
@@ -106,13 +107,13 @@ public final class AggregationPlanner {
     }
 
     private AggregateCall planCall(ProjectionBuilder projection, PendingAggregate aggregate, Column output) {
-        Expression filter = aggregate.filter();
+        Expression filter = aggregate.filter() == null ? null : shareFilter(scope, aggregate.filter());
         Column filterColumn = filter == null ? null : planInput(projection, filter);
         List<Column> arguments = aggregate.call().arguments().stream()
-                .map(argument -> planInput(projection, guardArgument(argument, filter)))
+                .map(argument -> planInput(projection, guardArgument(scope, argument, filter)))
                 .toList();
         List<SortKey> orderBy = projection.addSortKeys(aggregate.orderBy().stream()
-                .map(key -> key.withValue(guardArgument(key.value(), filter)))
+                .map(key -> key.withValue(guardArgument(scope, key.value(), filter)))
                 .toList());
         return new AggregateCall(
                 aggregate.call().name(),
@@ -162,9 +163,19 @@ public final class AggregationPlanner {
                 DeferredPlanner.planDeferred(scope, input, List.copyOf(groupedInputs.values())), groupedInputs);
     }
 
+    /** Returns filter in a form that guardArgument can repeat. */
+    static Expression shareFilter(Scope scope, Expression filter) {
+        return FunctionRegistry.isVolatile(filter) ? ExpressionBinder.shareOperand(scope, filter) : filter;
+    }
+
     /** An argument must not fail on a row that FILTER excludes, as in sum(1 / x) FILTER (WHERE x &lt;&gt; 0). */
-    static Expression guardArgument(Expression argument, @Nullable Expression filter) {
-        return filter != null && FunctionRegistry.canFail(argument) && !FunctionRegistry.isVolatile(filter)
+    static Expression guardArgument(Scope scope, Expression argument, @Nullable Expression filter) {
+        return filter != null
+                        && (FunctionRegistry.canFail(argument)
+                                || !scope.state()
+                                        .getPlaceholders()
+                                        .listPending(List.of(argument))
+                                        .isEmpty())
                 ? new Case(List.of(filter), List.of(argument), new Literal(null, argument.type()), argument.type())
                 : argument;
     }

@@ -4,6 +4,7 @@ import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SelectCalls.PendingFrame;
 import io.nyala.analyzer.scope.SelectCalls.PendingWindow;
+import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.IsNull;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,15 @@ public final class WindowPlanner {
     private final Scope scope;
     private final ProjectionBuilder projection;
     private final UnaryOperator<Expression> rewriter;
+    private final Set<Column> inputColumns;
 
     /** The filters of the calls with IGNORE NULLS. They test the projected argument, which can be volatile. */
     private final Map<Column, Expression> valueTests = new LinkedHashMap<>();
 
-    private WindowPlanner(Scope scope, ProjectionBuilder projection, UnaryOperator<Expression> rewriter) {
+    private WindowPlanner(
+            Scope scope, ProjectionBuilder projection, UnaryOperator<Expression> rewriter, Set<Column> inputColumns) {
         this.scope = scope;
+        this.inputColumns = inputColumns;
         this.projection = projection;
         this.rewriter = rewriter;
     }
@@ -44,7 +49,7 @@ public final class WindowPlanner {
         }
         ProjectionBuilder projection = new ProjectionBuilder(scope, input);
         projection.keepInputColumns();
-        WindowPlanner planner = new WindowPlanner(scope, projection, rewriter);
+        WindowPlanner planner = new WindowPlanner(scope, projection, rewriter, Set.copyOf(input.getOutputColumns()));
         Map<Ordering, List<WindowCall>> callsByOrdering = new LinkedHashMap<>();
         scope.calls()
                 .getWindows()
@@ -65,23 +70,33 @@ public final class WindowPlanner {
     }
 
     private Ordering planOrdering(PendingWindow window) {
+        boolean needsSortKey =
+                window.frame().unit() == FrameUnit.GROUPS || window.frame().rangeKey() != null;
         return new Ordering(
                 window.partitionBy().stream()
                         .map(rewriter)
+                        .filter(this::canSeparateRows)
                         .map(projection::addKey)
                         .distinct()
                         .toList(),
                 projection.addSortKeys(window.orderBy().stream()
                         .map(key -> key.withValue(rewriter.apply(key.value())))
+                        .filter(key -> needsSortKey || canSeparateRows(key.value()))
                         .toList()));
+    }
+
+    /** A window without its constant keys inherits the order of its input. */
+    private boolean canSeparateRows(Expression key) {
+        return !scope.state().getPlaceholders().isConstant(key, inputColumns);
     }
 
     private WindowCall planCall(PendingWindow window, Column output) {
         PendingFrame frame = window.frame();
-        Expression filter = window.filter() == null ? null : rewriter.apply(window.filter());
+        Expression filter =
+                window.filter() == null ? null : AggregationPlanner.shareFilter(scope, rewriter.apply(window.filter()));
         List<Column> arguments = window.call().arguments().stream()
                 .map(argument ->
-                        projection.addShared(AggregationPlanner.guardArgument(rewriter.apply(argument), filter)))
+                        projection.addShared(AggregationPlanner.guardArgument(scope, rewriter.apply(argument), filter)))
                 .toList();
         Column filterColumn = projection.addOptional(filter);
         if (window.ignoresNulls()) {

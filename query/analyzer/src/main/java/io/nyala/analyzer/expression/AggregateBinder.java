@@ -51,8 +51,12 @@ final class AggregateBinder {
                 options.isWithinGroup() ? bindDirectArguments(scope, owner, boundArguments) : boundArguments;
         if (FunctionRegistry.findKind(syntax.name()).orElseThrow() == FunctionKind.WINDOW) {
 
-            return HypotheticalRanks.buildRank(syntax.name(), arguments, orderBy, (condition, distinctKeys) -> {
-                Expression rowFilter = filter == null ? condition : new And(List.of(filter, condition));
+            List<SortExpression> keys = orderBy.stream()
+                    .map(key -> key.withValue(ExpressionBinder.shareOperand(scope, key.value())))
+                    .toList();
+            Expression sharedFilter = filter == null ? null : ExpressionBinder.shareOperand(scope, filter);
+            return HypotheticalRanks.buildRank(syntax.name(), arguments, keys, (condition, distinctKeys) -> {
+                Expression rowFilter = sharedFilter == null ? condition : new And(List.of(sharedFilter, condition));
                 Call count = FunctionRegistry.resolveAggregate("count", distinctKeys);
                 return owner.calls()
                         .addAggregate(
@@ -61,7 +65,8 @@ final class AggregateBinder {
                                         scope.state().getParameters().inferTypes(rowFilter),
                                         !distinctKeys.isEmpty(),
                                         List.of()),
-                                scope.allocateColumn(syntax.name(), count.type()));
+                                scope.allocateColumn(syntax.name(), count.type()),
+                                scope.state().getPlaceholders());
             });
         }
         Call call;
@@ -79,12 +84,19 @@ final class AggregateBinder {
         return owner.calls()
                 .addAggregate(
                         new PendingAggregate(call, filter, options.isDistinct(), orderBy),
-                        scope.allocateColumn(syntax.name(), call.type()));
+                        scope.allocateColumn(syntax.name(), call.type()),
+                        scope.state().getPlaceholders());
     }
 
     /** Replaces each argument that uses a column by one that AggregationPlanner computes per group. */
     private static List<Expression> bindDirectArguments(Scope scope, Scope owner, List<Expression> arguments) {
         checkNoNestedCalls(scope, owner, arguments);
+        if (arguments.stream().anyMatch(FunctionRegistry::isVolatile)) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "a volatile direct argument of WITHIN GROUP is not supported")
+                    .withHint("Compute the argument in a subquery.");
+        }
         Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(arguments);
         for (Scope level = scope; level.calls() != owner.calls(); level = requireNonNull(level.parent())) {
             if (!Collections.disjoint(level.namespace().getColumns(), columns)

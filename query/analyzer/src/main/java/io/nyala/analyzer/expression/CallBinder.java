@@ -27,6 +27,7 @@ import io.nyala.parser.ast.TypeName;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -130,10 +131,29 @@ public final class CallBinder {
     private static Expression bindScalar(Scope scope, String name, List<Expression> arguments) {
         if (name.equals("coalesce") || name.equals("ifnull") || name.equals("if")) {
             ExpressionBinder.rejectSetFunctions(scope, arguments, name.toUpperCase(Locale.ROOT));
-        } else if (name.equals("nullif") && !arguments.isEmpty()) {
-            arguments.set(0, ExpressionBinder.shareOperand(scope, arguments.getFirst()));
         }
-        return FunctionRegistry.resolveCall(name, arguments);
+        // A function that is defined in terms of others, as nullif and OVERLAPS are, may repeat an argument.
+        Expression call = FunctionRegistry.resolveCall(name, arguments);
+        IdentityHashMap<Expression, Integer> useCounts = new IdentityHashMap<>();
+        arguments.forEach(argument -> useCounts.put(argument, 0));
+        countUses(call, useCounts);
+        if (useCounts.values().stream().allMatch(useCount -> useCount <= 1)) {
+            return call;
+        }
+        return FunctionRegistry.resolveCall(
+                name,
+                arguments.stream()
+                        .map(argument -> useCounts.getOrDefault(argument, 0) > 1
+                                ? ExpressionBinder.shareOperand(scope, argument)
+                                : argument)
+                        .toList());
+    }
+
+    /** Counts how often each key of useCounts occurs in expression. */
+    private static void countUses(Expression expression, IdentityHashMap<Expression, Integer> useCounts) {
+        if (useCounts.computeIfPresent(expression, (_, useCount) -> useCount + 1) == null) {
+            expression.getChildren().forEach(child -> countUses(child, useCounts));
+        }
     }
 
     /** Returns a call whose output columns have the function's default names. */

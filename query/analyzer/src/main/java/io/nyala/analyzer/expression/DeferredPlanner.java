@@ -1,5 +1,7 @@
 package io.nyala.analyzer.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.analyzer.scope.DeferredExpression;
 import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.PlanExpressions;
@@ -28,15 +30,19 @@ import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the plan nodes for the subqueries, set-returning functions and shared values of expressions. */
 public final class DeferredPlanner {
     private final Scope scope;
     private final Placeholders placeholders;
+    private final IdentityHashMap<DeferredExpression, List<Expression>> guardsByComputation = new IdentityHashMap<>();
     private PlanNode plan;
 
     private DeferredPlanner(Scope scope, PlanNode plan) {
@@ -52,7 +58,7 @@ public final class DeferredPlanner {
         }
         DeferredPlanner planner = new DeferredPlanner(scope, input);
         planner.planSetFunctions(expressions, null);
-        expressions.forEach(expression -> planner.planExpression(expression, List.of()));
+        planner.planExpressions(expressions);
         return planner.plan;
     }
 
@@ -87,7 +93,7 @@ public final class DeferredPlanner {
             List<SetCall> setCalls = new ArrayList<>();
             for (DeferredExpression.SetFunctionCall call : innermostCalls) {
                 placeholders.removePending(call);
-                call.arguments().forEach(argument -> planExpression(argument, List.of()));
+                planExpressions(call.arguments());
                 setCalls.add(new SetCall(call.name(), call.arguments(), call.outputs()));
             }
             Column ordinality = null;
@@ -99,44 +105,78 @@ public final class DeferredPlanner {
         }
     }
 
+    private void planExpressions(List<Expression> expressions) {
+        expressions.forEach(expression -> visitColumns(expression, List.of(), this::recordUse));
+        expressions.forEach(this::planPlaceholders);
+    }
+
     /** @param guards the conditions, in evaluation order, under which CASE and COALESCE evaluate expression */
-    private void planExpression(Expression expression, List<Expression> guards) {
+    private static void visitColumns(
+            Expression expression, List<Expression> guards, BiConsumer<Column, List<Expression>> visitor) {
         switch (expression) {
-            case Column column -> planPlaceholder(column, guards);
+            case Column column -> visitor.accept(column, guards);
             case Case node -> {
                 List<Expression> remainingGuards = new ArrayList<>(guards);
                 for (int index = 0; index < node.conditions().size(); index++) {
                     Expression condition = node.conditions().get(index);
-                    planExpression(condition, remainingGuards);
+                    visitColumns(condition, remainingGuards, visitor);
                     remainingGuards.add(condition);
-                    planExpression(node.results().get(index), remainingGuards);
+                    visitColumns(node.results().get(index), remainingGuards, visitor);
                     remainingGuards.set(
                             remainingGuards.size() - 1,
                             new Comparison(ComparisonOperator.DISTINCT, condition, Literal.TRUE));
                 }
-                planExpression(node.defaultResult(), remainingGuards);
+                visitColumns(node.defaultResult(), remainingGuards, visitor);
             }
             case Coalesce node -> {
                 List<Expression> remainingGuards = new ArrayList<>(guards);
                 for (Expression operand : node.operands()) {
-                    planExpression(operand, remainingGuards);
+                    visitColumns(operand, remainingGuards, visitor);
                     remainingGuards.add(new IsNull(operand));
                 }
             }
-            default -> expression.getChildren().forEach(child -> planExpression(child, guards));
+            default -> expression.getChildren().forEach(child -> visitColumns(child, guards, visitor));
         }
     }
 
-    private void planPlaceholder(Column column, List<Expression> guards) {
+    /** A computation with several uses keeps only the guards that they have in common. */
+    private void recordUse(Column column, List<Expression> guards) {
+        DeferredExpression deferred = placeholders.findPending(column);
+        if (deferred == null) {
+            return;
+        }
+        List<Expression> formerGuards = guardsByComputation.get(deferred);
+        int commonCount = formerGuards == null ? guards.size() : countCommonGuards(formerGuards, guards);
+        if (formerGuards == null || commonCount < formerGuards.size()) {
+            List<Expression> commonGuards = List.copyOf(guards.subList(0, commonCount));
+            guardsByComputation.put(deferred, commonGuards);
+            deferred.getOperands().forEach(operand -> visitColumns(operand, commonGuards, this::recordUse));
+        }
+    }
+
+    private static int countCommonGuards(List<Expression> left, List<Expression> right) {
+        int count = 0;
+        while (count < Math.min(left.size(), right.size()) && left.get(count).equals(right.get(count))) {
+            count++;
+        }
+        return count;
+    }
+
+    private void planPlaceholders(Expression expression) {
+        visitColumns(expression, List.of(), (column, _) -> planPlaceholder(column));
+    }
+
+    private void planPlaceholder(Column column) {
         DeferredExpression deferred = placeholders.findPending(column);
         if (deferred == null) {
             return;
         }
         placeholders.removePending(deferred);
-        deferred.getOperands().forEach(operand -> planExpression(operand, guards));
+        deferred.getOperands().forEach(this::planPlaceholders);
+        Expression guard = combineGuards(requireNonNull(guardsByComputation.get(deferred)));
         switch (deferred) {
-            case DeferredExpression.Subquery subquery -> planSubquery(subquery, combineGuards(guards));
-            case DeferredExpression.SharedValue shared -> appendColumn(column, shared.value());
+            case DeferredExpression.Subquery subquery -> planSubquery(subquery, guard);
+            case DeferredExpression.SharedValue shared -> appendColumn(column, guardValue(shared.value(), guard));
             case DeferredExpression.SetFunctionCall call ->
                 throw new IllegalStateException(call.name() + " was not planned");
         }
@@ -144,38 +184,56 @@ public final class DeferredPlanner {
 
     /**
      * The join runs for every row, but must not fail for a row whose guard is false. Such a row passes NULL to the
-     * subquery's expressions that can fail, and matches nothing, so that it raises no cardinality violation.
+     * subquery, and matches nothing, so that it raises no cardinality violation.
      */
     private void planSubquery(DeferredExpression.Subquery subquery, Expression guard) {
-        PlanNode right = guard == Literal.TRUE ? subquery.plan() : guardOuterReferences(subquery.plan(), guard);
+        PlanNode right = subquery.plan();
+        Expression condition = subquery.condition();
+        if (!guard.equals(Literal.TRUE)) {
+            Set<Column> inputColumns = Set.copyOf(plan.getOutputColumns());
+            Column isAdmitted = scope.allocateColumn("guard", DataType.BOOLEAN);
+            appendColumn(isAdmitted, guard);
+            Map<Column, Column> guardedColumns = new HashMap<>();
+            UnaryOperator<Expression> rewriter =
+                    expression -> guardOuterOperands(expression, inputColumns, isAdmitted, guardedColumns);
+            right = PlanExpressions.rewriteExpressions(right, rewriter);
+            condition = rewriter.apply(condition);
+        }
         plan = subquery.kind() == JoinKind.MARK
                 ? new DependentJoin(
                         JoinKind.MARK,
                         plan,
                         right,
-                        subquery.condition(),
+                        condition,
                         subquery.outputs().getFirst())
                 : new DependentJoin(JoinKind.SINGLE, plan, right, hasAtMostOneRow(right) ? Literal.TRUE : guard, null);
     }
 
-    private PlanNode guardOuterReferences(PlanNode subquery, Expression guard) {
-        Set<Column> inputColumns = Set.copyOf(plan.getOutputColumns());
-        Map<Column, Column> guardedColumns = new HashMap<>();
-        return PlanExpressions.rewriteExpressions(subquery, expression -> {
-            if (!FunctionRegistry.canFail(expression)) {
-                return expression;
-            }
-            for (Column column : Expressions.getColumns(expression)) {
-                if (inputColumns.contains(column) && !guardedColumns.containsKey(column)) {
-                    Column guardedColumn = scope.allocateColumn(column.name(), column.type());
-                    appendColumn(
-                            guardedColumn,
-                            new Case(List.of(guard), List.of(column), new Literal(null, column.type()), column.type()));
-                    guardedColumns.put(column, guardedColumn);
-                }
-            }
-            return Expressions.replaceColumns(expression, guardedColumns);
-        });
+    /** An operand that can fail even for NULL, such as 1 / coalesce(x, 0), is guarded as a whole. */
+    private Expression guardOuterOperands(
+            Expression expression, Set<Column> inputColumns, Column guard, Map<Column, Column> guardedColumns) {
+        if (expression instanceof Column column && inputColumns.contains(column)) {
+            return guardedColumns.computeIfAbsent(column, _ -> {
+                Column guardedColumn = scope.allocateColumn(column.name(), column.type());
+                appendColumn(guardedColumn, guardValue(column, guard));
+                return guardedColumn;
+            });
+        }
+        Set<Column> columns = Expressions.getColumns(expression);
+        if (Collections.disjoint(columns, inputColumns)) {
+            return expression;
+        }
+        return inputColumns.containsAll(columns) && FunctionRegistry.canFail(expression)
+                ? guardValue(expression, guard)
+                : expression.withChildren(expression.getChildren().stream()
+                        .map(child -> guardOuterOperands(child, inputColumns, guard, guardedColumns))
+                        .toList());
+    }
+
+    private static Expression guardValue(Expression value, Expression guard) {
+        return guard.equals(Literal.TRUE)
+                ? value
+                : new Case(List.of(guard), List.of(value), new Literal(null, value.type()), value.type());
     }
 
     private void appendColumn(Column output, Expression value) {

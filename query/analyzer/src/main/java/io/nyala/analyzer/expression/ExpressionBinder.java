@@ -8,6 +8,7 @@ import io.nyala.analyzer.scope.DeferredExpression;
 import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.TypeResolver;
@@ -245,7 +246,7 @@ public final class ExpressionBinder {
     }
 
     /** Returns an expression with the value of operand that can be repeated without evaluating a volatile call twice. */
-    static Expression shareOperand(Scope scope, Expression operand) {
+    public static Expression shareOperand(Scope scope, Expression operand) {
         if (Expressions.countNodes(operand) > AnalyzerLimits.MAX_REPEATED_OPERAND_SIZE) {
             throw new NyalaException(
                     SqlState.STATEMENT_TOO_COMPLEX,
@@ -256,7 +257,11 @@ public final class ExpressionBinder {
             return operand;
         }
         Column output = scope.allocateColumn("value", operand.type());
-        scope.state().getPlaceholders().addPending(new DeferredExpression.SharedValue(operand, List.of(output)));
+        Placeholders placeholders = scope.state().getPlaceholders();
+        placeholders.addPending(
+                new DeferredExpression.SharedValue(operand, List.of(output)),
+                scope.calls(),
+                List.of(placeholders.getCanonicalForm(operand)));
         return output;
     }
 

@@ -47,8 +47,9 @@ public final class NameBinder {
         List<String> parts = new ArrayList<>(star.qualifier());
         parts.add("*");
         return star.excludedColumns().isEmpty()
-                && selectsField(scope, new ColumnReference(parts, star.position()))
-                && findItem(scope, star.qualifier()) == null;
+                && !star.qualifier().isEmpty()
+                && findItem(scope, star.qualifier()) == null
+                && selectsField(scope, new ColumnReference(parts, star.position()));
     }
 
     /** Returns how many leading parts of a dotted name identify a column. The others select fields of a struct. */

@@ -38,6 +38,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -71,13 +72,16 @@ final class PredicateBinder {
 
     private static Expression bindBinaryOperator(Scope scope, String symbol, SqlExpression left, SqlExpression right) {
         if (left instanceof RowConstructor && (right instanceof RowConstructor || right instanceof ScalarSubquery)) {
-            List<Expression> leftFields = bindFields(scope, left);
+            boolean repeatsFields = !symbol.equals("=") && !symbol.equals("<>");
+            Function<SqlExpression, List<Expression>> binder =
+                    row -> repeatsFields ? bindSharedFields(scope, row) : bindFields(scope, row);
+            List<Expression> leftFields = binder.apply(left);
             return compareRows(
                     symbol,
                     leftFields,
                     right instanceof ScalarSubquery subquery
                             ? SubqueryBinder.bindScalar(scope, subquery, leftFields.size())
-                            : bindFields(scope, right));
+                            : binder.apply(right));
         }
         return FunctionRegistry.resolveOperator(
                 symbol, List.of(bindExpression(scope, left), bindExpression(scope, right)));

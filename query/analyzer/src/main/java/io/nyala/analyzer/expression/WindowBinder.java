@@ -4,6 +4,7 @@ import static io.nyala.analyzer.expression.ExpressionBinder.bindExpression;
 import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.scope.Clause;
+import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SelectCalls.PendingBound;
 import io.nyala.analyzer.scope.SelectCalls.PendingFrame;
@@ -69,8 +70,6 @@ public final class WindowBinder {
                 && FunctionRegistry.findKind(syntax.name()).orElseThrow() == FunctionKind.WINDOW) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED, "FILTER is not implemented for non-aggregate window functions");
-        } else if (scope.calls().containsWindow(scope.state().getPlaceholders().getReferencedColumns(arguments))) {
-            throw new NyalaException(SqlState.WINDOWING_ERROR, "window function calls cannot be nested");
         }
         ExpressionBinder.rejectSetFunctions(scope, arguments, "window function calls");
         Call call =
@@ -79,9 +78,11 @@ public final class WindowBinder {
         WindowDefinition definition = resolveBase(scope, over);
         Scope definitionScope = scope.withClause(Clause.WINDOW_DEFINITION);
         List<Expression> partitionBy = definition.partitionBy().stream()
-                .map(key -> CallBinder.bindKey(definitionScope, key))
+                .map(key -> shareKey(definitionScope, CallBinder.bindKey(definitionScope, key)))
                 .toList();
-        List<SortExpression> orderBy = CallBinder.bindSortItems(definitionScope, definition.orderBy());
+        List<SortExpression> orderBy = CallBinder.bindSortItems(definitionScope, definition.orderBy()).stream()
+                .map(key -> key.withValue(shareKey(definitionScope, key.value())))
+                .toList();
         PendingFrame frame = definition.frame() == null ? DEFAULT_FRAME : bindFrame(scope, definition.frame(), orderBy);
         PendingWindow window = new PendingWindow(
                 call,
@@ -90,7 +91,22 @@ public final class WindowBinder {
                 partitionBy,
                 orderBy,
                 frame);
-        return scope.calls().addWindow(window, scope.allocateColumn(syntax.name(), call.type()));
+        Placeholders placeholders = scope.state().getPlaceholders();
+        if (scope.calls().containsWindow(placeholders.getReferencedColumns(window.listInputs()))) {
+            throw new NyalaException(SqlState.WINDOWING_ERROR, "window function calls cannot be nested");
+        }
+        return scope.calls().addWindow(window, scope.allocateColumn(syntax.name(), call.type()), placeholders);
+    }
+
+    /** As in PostgreSQL, volatile keys that are written identically have one value per row in all windows and frames. */
+    private static Expression shareKey(Scope scope, Expression key) {
+        Placeholders placeholders = scope.state().getPlaceholders();
+        return FunctionRegistry.isVolatile(key)
+                        || !placeholders.listPending(List.of(key)).isEmpty()
+                ? scope.calls()
+                        .shareWindowKey(
+                                placeholders.getCanonicalForm(key), () -> ExpressionBinder.shareOperand(scope, key))
+                : key;
     }
 
     /** Returns definition with the clauses of the window that it names. */

@@ -15,10 +15,13 @@ import io.nyala.analyzer.scope.Clause;
 import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.FromItem;
 import io.nyala.analyzer.scope.Namespace;
+import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Query.SelectBlock;
@@ -26,7 +29,10 @@ import io.nyala.parser.ast.Query.SelectItem;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.Star;
 import io.nyala.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +80,38 @@ final class SelectAnalyzer {
                     : Errors.runAtPosition(select.having().position(), () -> aggregation.rewriteExpression(having));
             plan = DeferredPlanner.planFilter(scope, aggregation.getPlan(), groupFilter);
         }
-        plan = WindowPlanner.planWindows(scope, plan, rewriter);
-        if (select.qualify() != null) {
-            plan = DeferredPlanner.planFilter(scope, plan, rewriter.apply(qualify));
+        if (select.qualify() == null) {
+            plan = WindowPlanner.planWindows(scope, plan, rewriter);
+        } else {
+            plan = planQualify(scope, plan, selectList, qualify, rewriter);
         }
         return outputs.planOutputs(plan, rewriter, groupsBySet);
+    }
+
+    /** Plans the windows and QUALIFY. The select items that they name are planned first, for all rows. */
+    private static PlanNode planQualify(
+            Scope scope,
+            PlanNode input,
+            SelectList selectList,
+            Expression condition,
+            UnaryOperator<Expression> rewriter) {
+        Placeholders placeholders = scope.state().getPlaceholders();
+        List<Expression> uses = new ArrayList<>(List.of(condition));
+        scope.calls().getWindows().values().forEach(window -> uses.addAll(window.listInputs()));
+        Set<Column> usedPlaceholders = placeholders.listPending(uses);
+        List<Expression> valuesBelowWindows = new ArrayList<>();
+        List<Expression> valuesAboveWindows = new ArrayList<>();
+        for (Field alias : selectList.listAliases()) {
+            Set<Column> columns = placeholders.getReferencedColumns(List.of(alias.value()));
+            if (!Collections.disjoint(columns, usedPlaceholders)) {
+                (scope.calls().containsWindow(columns) ? valuesAboveWindows : valuesBelowWindows)
+                        .add(rewriter.apply(alias.value()));
+            }
+        }
+        PlanNode plan = WindowPlanner.planWindows(
+                scope, DeferredPlanner.planDeferred(scope, input, valuesBelowWindows), rewriter);
+        return DeferredPlanner.planFilter(
+                scope, DeferredPlanner.planDeferred(scope, plan, valuesAboveWindows), rewriter.apply(condition));
     }
 
     /** A name in QUALIFY means an input column if there is one, and otherwise an output column. */

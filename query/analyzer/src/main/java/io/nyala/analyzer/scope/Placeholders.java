@@ -3,6 +3,7 @@ package io.nyala.analyzer.scope;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,10 @@ public final class Placeholders {
         for (int index = 0; firstOutputs != deferred.outputs() && index < firstOutputs.size(); index++) {
             representatives.put(deferred.outputs().get(index), firstOutputs.get(index));
         }
+    }
+
+    void addRepresentative(Column output, Column firstOutput) {
+        representatives.put(output, firstOutput);
     }
 
     public void removePending(DeferredExpression deferred) {
@@ -63,6 +68,22 @@ public final class Placeholders {
                 }
             }
         }
+    }
+
+    /** Returns the pending placeholders among getReferencedColumns. */
+    public Set<Column> listPending(List<Expression> expressions) {
+        Set<Column> columns = getReferencedColumns(expressions);
+        columns.retainAll(pending.keySet());
+        return columns;
+    }
+
+    /** Whether expression has one value for all rows that have rowColumns. */
+    public boolean isConstant(Expression expression, Set<Column> rowColumns) {
+        return !FunctionRegistry.isVolatile(expression)
+                && getReferencedColumns(List.of(expression)).stream()
+                        .noneMatch(column -> rowColumns.contains(column)
+                                || (pending.containsKey(column)
+                                        && !(pending.get(column) instanceof DeferredExpression.Subquery)));
     }
 
     public boolean containsSetFunction(List<Expression> expressions) {

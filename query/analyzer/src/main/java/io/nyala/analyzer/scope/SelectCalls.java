@@ -6,12 +6,15 @@ import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.parser.ast.WindowDefinition;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregate, GROUPING and window calls of one SELECT. Expressions refer to each call by its output column. */
@@ -23,7 +26,11 @@ public final class SelectCalls {
     }
 
     public record PendingAggregate(
-            Call call, @Nullable Expression filter, boolean isDistinct, List<SortExpression> orderBy) {}
+            Call call, @Nullable Expression filter, boolean isDistinct, List<SortExpression> orderBy) {
+        List<Expression> listInputs() {
+            return listCallInputs(call, filter, orderBy);
+        }
+    }
 
     public record PendingGrouping(List<Expression> arguments, int position) {}
 
@@ -43,13 +50,20 @@ public final class SelectCalls {
             boolean ignoresNulls,
             List<Expression> partitionBy,
             List<SortExpression> orderBy,
-            PendingFrame frame) {}
+            PendingFrame frame) {
+        public List<Expression> listInputs() {
+            List<Expression> inputs = listCallInputs(call, filter, orderBy);
+            inputs.addAll(partitionBy);
+            return inputs;
+        }
+    }
 
     private final Map<Column, PendingAggregate> aggregates = new LinkedHashMap<>();
     private final Map<Column, Expression> directArguments = new LinkedHashMap<>();
     private final Map<Column, PendingGrouping> groupings = new HashMap<>();
     private final Map<Column, PendingWindow> windows = new LinkedHashMap<>();
     private final Map<String, WindowDefinition> namedWindows = new HashMap<>();
+    private final Map<Expression, Expression> windowKeys = new HashMap<>();
     private final Map<Object, List<Column>> outputsBySignature = new HashMap<>();
 
     /** Returns the outputs of the first call with signature, which are outputs if this call is the first. */
@@ -57,9 +71,9 @@ public final class SelectCalls {
         return outputsBySignature.computeIfAbsent(signature, _ -> outputs);
     }
 
-    /** Returns the result column, which is shared with an equal earlier call. */
-    public Column addAggregate(PendingAggregate aggregate, Column output) {
-        return addCall(aggregates, aggregate, aggregate, output);
+    /** Returns the result column, which is shared with an equal earlier call unless an input is volatile. */
+    public Column addAggregate(PendingAggregate aggregate, Column output, Placeholders placeholders) {
+        return addRowCall(aggregates, aggregate, aggregate.listInputs(), output, placeholders);
     }
 
     /** Returns a column that stands for a direct argument of WITHIN GROUP, which is evaluated on the group's keys. */
@@ -71,8 +85,35 @@ public final class SelectCalls {
         return addCall(groupings, grouping, grouping.arguments(), output);
     }
 
-    public Column addWindow(PendingWindow window, Column output) {
-        return addCall(windows, window, window, output);
+    /** Returns the result column, as addAggregate does. */
+    public Column addWindow(PendingWindow window, Column output, Placeholders placeholders) {
+        return addRowCall(windows, window, window.listInputs(), output, placeholders);
+    }
+
+    /** Returns the value that the first window key with canonicalKey got from binder. */
+    public Expression shareWindowKey(Expression canonicalKey, Supplier<Expression> binder) {
+        return windowKeys.computeIfAbsent(canonicalKey, _ -> binder.get());
+    }
+
+    private <T> Column addRowCall(
+            Map<Column, T> calls, T call, List<Expression> inputs, Column output, Placeholders placeholders) {
+        Column firstOutput = addCall(calls, call, call, output);
+        if (firstOutput.equals(output) || inputs.stream().noneMatch(FunctionRegistry::isVolatile)) {
+            return firstOutput;
+        }
+        calls.put(output, call);
+        placeholders.addRepresentative(output, firstOutput);
+        return output;
+    }
+
+    private static List<Expression> listCallInputs(
+            Call call, @Nullable Expression filter, List<SortExpression> orderBy) {
+        List<Expression> inputs = new ArrayList<>(call.arguments());
+        orderBy.forEach(key -> inputs.add(key.value()));
+        if (filter != null) {
+            inputs.add(filter);
+        }
+        return inputs;
     }
 
     private <T> Column addCall(Map<Column, T> calls, T call, Object signature, Column output) {

@@ -5,6 +5,7 @@ import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.OrderDependence;
 import io.nyala.function.aggregate.CollectingAccumulator;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.FunctionRegistry;
@@ -53,7 +54,7 @@ public final class AggregateLayout {
 
     /** Whether the result of call depends on the order of its rows, as those of array_agg and string_agg do. */
     public static boolean isOrderSensitive(AggregateCall call) {
-        return call.name().endsWith("_agg");
+        return FunctionRegistry.getOrderDependence(call.name()) == OrderDependence.DEFINED;
     }
 
     /** Returns the keys, followed by the other columns that the calls read. */

@@ -1,5 +1,6 @@
 package io.nyala.function.library;
 
+import io.nyala.function.OrderDependence;
 import io.nyala.function.registry.Declarations;
 
 /** The signatures of the window functions. */
@@ -12,15 +13,19 @@ final class WindowFunctions {
                 .markWindowFunction();
         FUNCTIONS
                 .declare("rank() int8", "The row number of the first peer of the row.")
+                .setOrderDependence(OrderDependence.NONE)
                 .markWindowFunction();
         FUNCTIONS
                 .declare("dense_rank() int8", "The number of the row's peer group.")
+                .setOrderDependence(OrderDependence.NONE)
                 .markWindowFunction();
         FUNCTIONS
                 .declare("percent_rank() float8", "(rank - 1) / (partition rows - 1).")
+                .setOrderDependence(OrderDependence.NONE)
                 .markWindowFunction();
         FUNCTIONS
                 .declare("cume_dist() float8", "The fraction of the partition's rows up to the last peer of the row.")
+                .setOrderDependence(OrderDependence.NONE)
                 .markWindowFunction();
         FUNCTIONS
                 .declare("ntile(int4) int4", "The row's bucket, from 1, when the partition is divided evenly.")

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.FunctionKind;
+import io.nyala.function.OrderDependence;
 import io.nyala.function.SetFunction;
 import io.nyala.function.cast.CommonTypes;
 import io.nyala.function.expression.Expression;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The signature, properties and implementation of a function. Unless a method below says otherwise, a function is
- * scalar and strict, returns equal results within a statement, runs on any node, and can fail.
+ * scalar and strict, returns equal results within a statement, runs on any node, and can fail. An aggregate or window
+ * function shows the order of its rows. One that makes a date or a time from text, or from nothing, can read the clock.
  */
 public final class Declaration {
     private final String signature;
@@ -34,6 +36,8 @@ public final class Declaration {
     private boolean isInternal;
     private boolean comparesArguments;
     private boolean isFallback;
+    private boolean isClockIndependent;
+    private OrderDependence orderDependence = OrderDependence.DEFINED;
     private @Nullable Function<List<Expression>, DataType> resultTypeRule;
     private @Nullable Function<List<Expression>, Expression> rewriter;
     private @Nullable Function<CallSite, ScalarKernel> kernelFactory;
@@ -53,6 +57,17 @@ public final class Declaration {
 
     public Declaration markVolatile() {
         isVolatile = true;
+        return this;
+    }
+
+    /** The function returns a date or a time, but takes no text for one, such as 'today'. */
+    public Declaration markClockIndependent() {
+        isClockIndependent = true;
+        return this;
+    }
+
+    public Declaration setOrderDependence(OrderDependence dependence) {
+        orderDependence = dependence;
         return this;
     }
 
@@ -154,6 +169,14 @@ public final class Declaration {
 
     public boolean isVolatile() {
         return isVolatile;
+    }
+
+    public boolean isClockIndependent() {
+        return isClockIndependent;
+    }
+
+    public OrderDependence getOrderDependence() {
+        return orderDependence;
     }
 
     public boolean requiresCoordinator() {

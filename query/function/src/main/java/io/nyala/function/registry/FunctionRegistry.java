@@ -7,6 +7,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.FunctionKind;
+import io.nyala.function.OrderDependence;
 import io.nyala.function.SetFunction;
 import io.nyala.function.cast.Coercions;
 import io.nyala.function.cast.CommonTypes;
@@ -18,6 +19,7 @@ import io.nyala.function.type.CastRules;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +40,14 @@ public final class FunctionRegistry {
         return overloads.isEmpty()
                 ? Optional.empty()
                 : Optional.of(overloads.getFirst().declaration().getKind());
+    }
+
+    /** Returns the strongest dependence among the overloads of an aggregate or window function. */
+    public static OrderDependence getOrderDependence(String name) {
+        return FunctionCatalog.getOverloads(name).stream()
+                .map(overload -> overload.declaration().getOrderDependence())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     /** Resolves a scalar call. */

@@ -34,6 +34,7 @@ import io.nyala.optimizer.share.SeparateRepeatedPlans;
 import io.nyala.optimizer.share.ShareEqualSubplans;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.subquery.BalanceScalarSubqueries;
+import io.nyala.optimizer.subquery.CorrelateVolatileCalls;
 import io.nyala.optimizer.subquery.DecorrelateSubqueries;
 import io.nyala.optimizer.tree.OptimizerRule;
 import java.util.List;
@@ -89,6 +90,7 @@ final class OptimizerPasses {
             runIfEnabled(OptionalRule.SPLIT_NUMERIC_SCALES, state -> new SplitNumericScales(state.getAllocator())),
             SEPARATE_REPEATED_PLANS,
             runAlways(_ -> new FixRecursionColumns()).requireAny(PlanFeature.RECURSION),
+            runAlways(_ -> new CorrelateVolatileCalls()).requireAny(PlanFeature.SUBQUERY),
             runAlways(state -> new InheritInputOrder(state.getAllocator()))));
 
     /** The rules that need no estimates. */

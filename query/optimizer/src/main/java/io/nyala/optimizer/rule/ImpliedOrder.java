@@ -27,10 +27,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The order in which PostgreSQL, which processes one row at a time, emits the rows above a sorted subquery. */
-final class ImpliedOrder {
+public final class ImpliedOrder {
     private final ColumnAllocator allocator;
 
-    ImpliedOrder(ColumnAllocator allocator) {
+    public ImpliedOrder(ColumnAllocator allocator) {
         this.allocator = allocator;
     }
 
@@ -44,7 +44,7 @@ final class ImpliedOrder {
     }
 
     /** The result's node need not emit its rows in the order of its keys. */
-    RowOrder exposeOrder(PlanNode node) {
+    public RowOrder exposeOrder(PlanNode node) {
         return RowOrder.exposeOrder(node, source -> switch (source) {
             case DependentJoin join
             when join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK ->

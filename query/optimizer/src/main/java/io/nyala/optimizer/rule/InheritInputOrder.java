@@ -3,6 +3,8 @@ package io.nyala.optimizer.rule;
 import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
+import io.nyala.function.FunctionKind;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
@@ -27,8 +29,6 @@ import java.util.Set;
  */
 public final class InheritInputOrder implements OptimizerRule {
     private static final Set<String> POSITIONAL_WINDOW_FUNCTIONS = Set.of("row_number", "lag", "lead", "ntile");
-    private static final Set<String> PEER_WINDOW_FUNCTIONS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
-    private static final Set<String> VALUE_WINDOW_FUNCTIONS = Set.of("first_value", "last_value", "nth_value");
     private static final Bound PARTITION_START = new Bound(BoundKind.UNBOUNDED_PRECEDING, null);
     private static final Bound PARTITION_END = new Bound(BoundKind.UNBOUNDED_FOLLOWING, null);
 
@@ -71,14 +71,12 @@ public final class InheritInputOrder implements OptimizerRule {
         }
         Frame frame = call.frame();
         // Without ORDER BY all rows are peers, so a frame that excludes peers has at most one row.
-        if (PEER_WINDOW_FUNCTIONS.contains(call.name())
-                || frame.exclusion() == Exclusion.GROUP
-                || frame.exclusion() == Exclusion.TIES) {
+        if (frame.exclusion() == Exclusion.GROUP || frame.exclusion() == Exclusion.TIES) {
             return false;
         }
-        return VALUE_WINDOW_FUNCTIONS.contains(call.name())
-                || PlanProperties.isOrderSensitive(call.name())
-                || (frame.unit() == FrameUnit.ROWS
+        return PlanProperties.isOrderSensitive(call.name())
+                || (FunctionRegistry.findKind(call.name()).orElseThrow() == FunctionKind.AGGREGATE
+                        && frame.unit() == FrameUnit.ROWS
                         && !(frame.start().equals(PARTITION_START)
                                 && frame.end().equals(PARTITION_END)));
     }

@@ -2,16 +2,23 @@ package io.nyala.optimizer.share;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.rule.ImpliedOrder;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.RowOrder;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.type.DataType;
 import java.util.IdentityHashMap;
+import java.util.List;
 
 /**
  * Turns the analyzer's plan into a tree. The analyzer puts one node object, under a Project, at each reference of a CTE.
@@ -64,13 +71,25 @@ public final class SeparateRepeatedPlans implements OptimizerRule {
                 Plans.mapList(project.expressions(), renamer::renameExpression));
     }
 
+    /** Shared rows have no order, so those of a sorted plan are numbered. Both steps are pruned where no order is needed. */
+    private PlanNode sharePlan(PlanNode plan) {
+        RowOrder order = new ImpliedOrder(allocator).exposeOrder(plan);
+        if (order.keys().isEmpty()) {
+            return sharedPlans.sharePlan(plan);
+        }
+        Column rowNumber = allocator.allocateColumn("row_number", DataType.BIGINT);
+        PlanNode scan = sharedPlans.sharePlan(Plans.numberRows(order.node(), List.of(), order.keys(), rowNumber));
+        return Plans.selectColumns(
+                new Sort(scan, List.of(new SortKey(rowNumber, false, false))), plan.getOutputColumns());
+    }
+
     private PlanNode createTemplate(PlanNode plan) {
         boolean isLarge = PlanTraversal.listNodes(plan).size() > MAX_COPIED_NODE_COUNT;
         if (!isLarge && PlanProperties.isDeterministic(plan)) {
             return plan;
         }
         if (PlanProperties.isSelfContained(plan)) {
-            return sharedPlans.sharePlan(plan);
+            return sharePlan(plan);
         }
         throw new NyalaException(
                 isLarge ? SqlState.STATEMENT_TOO_COMPLEX : SqlState.FEATURE_NOT_SUPPORTED,

@@ -4,10 +4,12 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.function.FunctionKind;
+import io.nyala.function.OrderDependence;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.function.type.Padding;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKind;
@@ -28,22 +30,13 @@ import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.WindowCall;
+import io.nyala.vector.type.DataType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** Properties of subplans that follow from their structure, and so hold for any data. */
 public final class PlanProperties {
-    /** Aggregates whose result depends on the order of their input. */
-    private static final Set<String> ORDER_SENSITIVE_AGGREGATES =
-            Set.of("array_agg", "string_agg", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg");
-
-    /** Aggregates that return one of their input values. */
-    private static final Set<String> CHOOSING_AGGREGATES = Set.of("min", "max", "mode", "percentile_disc");
-
-    /** Window functions with the same result for all rows that tie in the order. */
-    private static final Set<String> PEER_RANK_FUNCTIONS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
-
     private PlanProperties() {}
 
     public static boolean hasExactlyOneRow(PlanNode node) {
@@ -115,8 +108,8 @@ public final class PlanProperties {
         return isOrderSensitive(call.name());
     }
 
-    public static boolean isOrderSensitive(String aggregateName) {
-        return ORDER_SENSITIVE_AGGREGATES.contains(aggregateName);
+    public static boolean isOrderSensitive(String functionName) {
+        return FunctionRegistry.getOrderDependence(functionName) == OrderDependence.DEFINED;
     }
 
     /** Whether two executions of root give the same multiset of rows. */
@@ -161,10 +154,10 @@ public final class PlanProperties {
             case Aggregate aggregate ->
                 hasInexactEquality(aggregate.keys())
                         || aggregate.calls().stream()
-                                .anyMatch(call -> isOrderSensitive(call)
-                                        || (call.isDistinct() && hasInexactEquality(call.outputs()))
-                                        || isSplitSensitive(
-                                                call.name(), call.outputs().getFirst()));
+                                .anyMatch(call -> (call.isDistinct() && hasInexactEquality(call.outputs()))
+                                        || dependsOnRowOrder(
+                                                call.name(),
+                                                call.outputs().getFirst().type()));
             case RecursiveUnion union -> union.isDistinct() && hasInexactEquality(union.outputs());
             default -> false;
         };
@@ -181,21 +174,19 @@ public final class PlanProperties {
     }
 
     private static boolean dependsOnPeerOrder(WindowCall call) {
-        return !PEER_RANK_FUNCTIONS.contains(call.name())
-                && (FunctionRegistry.findKind(call.name()).orElseThrow() != FunctionKind.AGGREGATE
-                        || call.frame().unit() == FrameUnit.ROWS
-                        || ORDER_SENSITIVE_AGGREGATES.contains(call.name())
-                        || isSplitSensitive(call.name(), call.output()));
+        if (FunctionRegistry.findKind(call.name()).orElseThrow() == FunctionKind.WINDOW) {
+            return FunctionRegistry.getOrderDependence(call.name()) != OrderDependence.NONE;
+        }
+        return call.frame().unit() == FrameUnit.ROWS
+                || dependsOnRowOrder(call.name(), call.output().type());
     }
 
-    /**
-     * Floating-point addition is not associative. Sketches, any_value and the choice among equal values depend on how
-     * the input is split.
-     */
-    private static boolean isSplitSensitive(String name, Column result) {
-        return name.startsWith("approx_")
-                || name.equals("any_value")
-                || result.type().kind().isFloatingPoint()
-                || (CHOOSING_AGGREGATES.contains(name) && !Predicates.hasExactEquality(result.type()));
+    /** Floating-point addition is not associative. */
+    private static boolean dependsOnRowOrder(String aggregateName, DataType resultType) {
+        return switch (FunctionRegistry.getOrderDependence(aggregateName)) {
+            case DEFINED, ARBITRARY -> true;
+            case AMONG_EQUAL_VALUES -> !Predicates.hasExactEquality(resultType) || Padding.holdsPadding(resultType);
+            case NONE -> resultType.kind().isFloatingPoint();
+        };
     }
 }

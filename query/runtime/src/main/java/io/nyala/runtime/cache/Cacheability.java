@@ -1,6 +1,7 @@
 package io.nyala.runtime.cache;
 
 import io.nyala.function.expression.Expression;
+import io.nyala.function.registry.FunctionCatalog;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.plan.PlanNode;
@@ -39,9 +40,10 @@ final class Cacheability {
     private static boolean canReadClock(Expression expression) {
         boolean isReader = containsDateTime(expression.type())
                 && switch (expression) {
-                    case Expression.Cast cast ->
-                        containsType(cast.operand().type(), type -> type.getPhysicalType() == PhysicalType.BYTES);
-                    case Expression.Call call -> call.arguments().isEmpty() || containsJson(call.arguments());
+                    case Expression.Cast cast -> containsText(cast.getChildren());
+                    case Expression.Call call ->
+                        (call.arguments().isEmpty() || containsText(call.arguments()))
+                                && !FunctionCatalog.getDeclaration(call).isClockIndependent();
                     default -> false;
                 };
         for (Expression child : expression.getChildren()) {
@@ -51,12 +53,14 @@ final class Cacheability {
     }
 
     private static boolean canReadClock(PlanNode.SetCall call) {
-        return containsJson(call.arguments())
+        return containsText(call.arguments())
                 && call.outputs().stream().anyMatch(output -> containsDateTime(output.type()));
     }
 
-    private static boolean containsJson(List<Expression> arguments) {
-        return arguments.stream().anyMatch(argument -> argument.type().kind().isJson());
+    private static boolean containsText(List<Expression> arguments) {
+        return arguments.stream()
+                .anyMatch(argument ->
+                        containsType(argument.type(), type -> type.getPhysicalType() == PhysicalType.BYTES));
     }
 
     private static boolean containsDateTime(DataType root) {

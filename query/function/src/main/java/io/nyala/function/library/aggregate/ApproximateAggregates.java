@@ -1,5 +1,6 @@
 package io.nyala.function.library.aggregate;
 
+import io.nyala.function.OrderDependence;
 import io.nyala.function.aggregate.SketchAccumulator;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
@@ -9,15 +10,18 @@ import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
+import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
-import io.nyala.vector.NestedValues;
-import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
+import io.nyala.vector.StructVector;
 import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.hll.HllUnion;
 import org.apache.datasketches.hll.TgtHllType;
@@ -34,12 +38,13 @@ public final class ApproximateAggregates {
                         "approx_count_distinct(any) int8",
                         "The number of distinct values, with a standard error of 0.8% (HyperLogLog).")
                 .markComparing()
-                .bindAggregate(types -> SketchAccumulator.createFunction(
-                        DataType.BIGINT, () -> new DistinctCountSketch(types.getFirst())));
+                .setOrderDependence(OrderDependence.ARBITRARY)
+                .bindAggregate(_ -> SketchAccumulator.createFunction(DataType.BIGINT, DistinctCountSketch::new));
         FUNCTIONS
                 .declare(
                         "approx_percentile(float8, float8) float8",
                         "An input value whose rank is within about 0.7% of the given fraction (KLL sketch). NaN is ignored.")
+                .setOrderDependence(OrderDependence.ARBITRARY)
                 .bindAggregate(_ -> SketchAccumulator.createFunction(DataType.DOUBLE, QuantileSketch::new));
     }
 
@@ -47,26 +52,47 @@ public final class ApproximateAggregates {
 
     private static final class DistinctCountSketch implements SketchAccumulator.Sketch {
         private static final int REGISTER_COUNT_LOG2 = 14;
+        private static final long NULL_HASH = 0x9E3779B97F4A7C15L;
 
-        private final DataType type;
         private final HllUnion union = new HllUnion(REGISTER_COUNT_LOG2);
-
-        DistinctCountSketch(DataType type) {
-            this.type = type;
-        }
 
         @Override
         public void addRow(FlatVector[] arguments, int row) {
-            union.update(
-                    switch (arguments[0]) {
-                        case LongVector longs -> longs.values()[row];
-                        case DoubleVector doubles -> Floats.getSortKey(doubles.values()[row]);
-                        case Int128Vector wide -> wide.low()[row] + Long.rotateLeft(wide.getHigh(row) * 31, 32);
-                        case BytesVector bytes ->
-                            Utf8.hashBytes(bytes.data(), bytes.starts()[row], bytes.lengths()[row]);
-                        case ObjectVector objects -> Values.hashValue(objects.getValue(type, row));
-                        case NestedVector nested -> NestedValues.hashRow(nested, row);
-                    });
+            union.update(hashRow(arguments[0], row));
+        }
+
+        /** Unlike a hash table, the sketch cannot tell colliding values apart, so each part is mixed into all 64 bits. */
+        private static long hashRow(FlatVector vector, int row) {
+            if (vector.isNull(row)) {
+                return NULL_HASH;
+            }
+            return switch (vector) {
+                case LongVector longs -> longs.values()[row];
+                case DoubleVector doubles -> Floats.getSortKey(doubles.values()[row]);
+                case Int128Vector wide -> extendHash(wide.getHigh(row), wide.low()[row]);
+                case BytesVector bytes -> Utf8.hashBytes(bytes.data(), bytes.starts()[row], bytes.lengths()[row]);
+                case ObjectVector objects ->
+                    objects.values()[row] instanceof BigDecimal number
+                            ? hashNumber(number.stripTrailingZeros())
+                            : Values.hashValue(objects.values()[row]);
+                case ListVector lists ->
+                    IntStream.range(0, lists.lengths()[row])
+                            .mapToLong(offset -> hashRow(lists.elements(), lists.starts()[row] + offset))
+                            .reduce(1, DistinctCountSketch::extendHash);
+                case StructVector struct ->
+                    Arrays.stream(struct.fields())
+                            .mapToLong(field -> hashRow(field, row))
+                            .reduce(1, DistinctCountSketch::extendHash);
+            };
+        }
+
+        private static long hashNumber(BigDecimal number) {
+            byte[] digits = number.unscaledValue().toByteArray();
+            return extendHash(Utf8.hashBytes(digits, 0, digits.length), number.scale());
+        }
+
+        private static long extendHash(long hash, long word) {
+            return HashCommon.murmurHash3(hash) + word;
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.nyala.function.library.aggregate;
 
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.OrderDependence;
 import io.nyala.function.aggregate.BoxedSumAccumulator;
 import io.nyala.function.aggregate.ChosenValueAccumulator;
 import io.nyala.function.aggregate.CountAccumulator;
@@ -24,22 +25,31 @@ public final class BasicAggregates {
     static {
         FUNCTIONS
                 .declare("count(any?) int8", "The number of rows, or of values that are not NULL.")
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(_ -> SimpleAggregate.ofResultState(DataType.BIGINT, _ -> new CountAccumulator()));
         FUNCTIONS
                 .declare("sum(N) int8 for int2 int4", "Sum.")
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), false));
-        FUNCTIONS.declare("sum(int8) numeric", "Sum.").bindAggregate(types -> createSum(types.getFirst(), false));
+        FUNCTIONS
+                .declare("sum(int8) numeric", "Sum.")
+                .setOrderDependence(OrderDependence.NONE)
+                .bindAggregate(types -> createSum(types.getFirst(), false));
         FUNCTIONS
                 .declare("sum(N) N for numeric float4 float8 interval", "Sum.")
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), false));
         FUNCTIONS
                 .declare("avg(N) numeric for int2 int4 int8 numeric", "Arithmetic mean.")
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), true));
         FUNCTIONS
                 .declare("avg(N) float8 for float4 float8", "Arithmetic mean.")
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), true));
         FUNCTIONS
                 .declare("avg(interval) interval", "Arithmetic mean.")
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), true));
         declareFold("min(N) N for " + ORDERED_TYPES, "The least value.", Operation.MIN);
         declareFold("max(N) N for " + ORDERED_TYPES, "The greatest value.", Operation.MAX);
@@ -50,6 +60,7 @@ public final class BasicAggregates {
         declareFold("bit_xor(N) N for int2 int4 int8", "Bitwise exclusive OR.", Operation.XOR);
         FUNCTIONS
                 .declare("any_value(T) T", "An arbitrary value that is not NULL.")
+                .setOrderDependence(OrderDependence.ARBITRARY)
                 .bindAggregate(types -> SimpleAggregate.ofResultState(
                         types.getFirst(), context -> new ChosenValueAccumulator(types.getFirst(), 0, context)));
     }
@@ -66,15 +77,19 @@ public final class BasicAggregates {
     }
 
     private static void declareFold(String signature, String description, Operation operation) {
-        FUNCTIONS.declare(signature, description).markComparing().bindAggregate(types -> {
-            DataType type = types.getFirst();
-            boolean isPrimitive =
-                    type.getPhysicalType() == PhysicalType.LONG || type.getPhysicalType() == PhysicalType.DOUBLE;
-            return SimpleAggregate.ofResultState(
-                    type,
-                    context -> isPrimitive
-                            ? new LongFoldAccumulator(type, operation)
-                            : new ChosenValueAccumulator(type, operation == Operation.MIN ? -1 : 1, context));
-        });
+        FUNCTIONS
+                .declare(signature, description)
+                .markComparing()
+                .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
+                .bindAggregate(types -> {
+                    DataType type = types.getFirst();
+                    boolean isPrimitive = type.getPhysicalType() == PhysicalType.LONG
+                            || type.getPhysicalType() == PhysicalType.DOUBLE;
+                    return SimpleAggregate.ofResultState(
+                            type,
+                            context -> isPrimitive
+                                    ? new LongFoldAccumulator(type, operation)
+                                    : new ChosenValueAccumulator(type, operation == Operation.MIN ? -1 : 1, context));
+                });
     }
 }

@@ -2,6 +2,7 @@ package io.nyala.function.library.aggregate;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.OrderDependence;
 import io.nyala.function.aggregate.ChosenValueAccumulator;
 import io.nyala.function.aggregate.CollectingAccumulator.Definition;
 import io.nyala.function.aggregate.SimpleAggregate;
@@ -32,11 +33,13 @@ public final class ExtensionAggregates {
                                 new Literal(null, DataType.BOOLEAN),
                                 DataType.BOOLEAN)),
                         DataType.BIGINT))
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> FunctionRegistry.getAggregate("count", types));
         FUNCTIONS
                 .declare(
                         "median(N) N for float8 numeric interval timestamp timestamptz",
                         "The middle value, or the exact mean of the two middle values.")
+                .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindAggregate(types -> new Definition(
                         types,
                         1,
@@ -49,6 +52,7 @@ public final class ExtensionAggregates {
                         "median",
                         List.of(new Cast(arguments.getFirst(), DataType.TIMESTAMP, false)),
                         DataType.TIMESTAMP))
+                .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindAggregate(_ -> FunctionRegistry.getAggregate("median", List.of(DataType.TIMESTAMP)));
     }
 
@@ -60,6 +64,7 @@ public final class ExtensionAggregates {
                         names + "(T, any) T",
                         "The first argument in a row with the " + adjective
                                 + " second argument. Rows in which either is NULL are ignored.")
+                .setOrderDependence(OrderDependence.ARBITRARY)
                 .bindAggregate(types -> {
                     if (types.getLast().kind().isJson()) {
                         throw new NyalaException(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.OrderDependence;
 import io.nyala.function.aggregate.CollectingAccumulator.Definition;
 import io.nyala.function.aggregate.RankSelector;
 import io.nyala.function.cast.CommonTypes;
@@ -43,20 +44,25 @@ public final class OrderedSetAggregates {
                 .declare(
                         "percentile_cont(N, bool, float8) N for float8 interval",
                         "The value at a fraction of the order, interpolated between neighbors.")
+                .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::interpolateValue));
         FUNCTIONS
                 .declare(
                         "percentile_cont(N, bool, float8[]) N[] for float8 interval",
                         "The same for each fraction of an array.")
+                .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::interpolateValue));
         FUNCTIONS
                 .declare("percentile_disc(T, bool, float8) T", "The first value at or after a fraction of the order.")
+                .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::selectValue));
         FUNCTIONS
                 .declare("percentile_disc(T, bool, float8[]) T[]", "The same for each fraction of an array.")
+                .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::selectValue));
         FUNCTIONS
                 .declare("mode(T, bool) T", "The most frequent value, and the first in the order among several.")
+                .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> new Definition(
                         types,
                         1,

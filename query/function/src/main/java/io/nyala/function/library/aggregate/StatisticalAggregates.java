@@ -1,5 +1,6 @@
 package io.nyala.function.library.aggregate;
 
+import io.nyala.function.OrderDependence;
 import io.nyala.function.aggregate.CountAccumulator;
 import io.nyala.function.aggregate.ExactVarianceAccumulator;
 import io.nyala.function.aggregate.MomentAccumulator;
@@ -41,6 +42,7 @@ public final class StatisticalAggregates {
         declarePair("regr_sxy", "The sum of the products of the deviations.", MomentAccumulator.Moments::xy);
         FUNCTIONS
                 .declare("regr_count(float8, float8) int8", "The number of rows in which neither argument is NULL.")
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(_ -> SimpleAggregate.ofResultState(DataType.BIGINT, _ -> new CountAccumulator()));
     }
 
@@ -49,10 +51,12 @@ public final class StatisticalAggregates {
     private static void declareVariance(String names, String description, boolean isSample, boolean returnsRoot) {
         FUNCTIONS
                 .declare(names + "(N) numeric for int2 int4 int8 numeric", description)
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(
                         types -> ExactVarianceAccumulator.createFunction(types.getFirst(), isSample, returnsRoot));
         FUNCTIONS
                 .declare(names + "(N) float8 for float4 float8", description)
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(_ -> MomentAccumulator.createFunction(1, sums -> {
                     double divisor = isSample ? sums.count() - 1 : sums.count();
                     if (divisor == 0) {
@@ -65,6 +69,7 @@ public final class StatisticalAggregates {
     private static void declarePair(String name, String description, MomentAccumulator.Statistic statistic) {
         FUNCTIONS
                 .declare(name + "(float8, float8) float8", description)
+                .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(_ -> MomentAccumulator.createFunction(2, statistic));
     }
 

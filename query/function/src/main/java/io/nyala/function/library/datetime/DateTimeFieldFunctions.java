@@ -80,9 +80,11 @@ public final class DateTimeFieldFunctions {
                 .declare(
                         "date_trunc(text, N) N for timestamp timestamptz",
                         "Truncates to a unit such as hour, week or month.")
+                .markClockIndependent()
                 .bindKernel(DateTimeFieldFunctions::bindTruncation);
         FUNCTIONS
                 .declare("date_trunc(text, timestamptz, text) timestamptz", "Truncates in the given time zone.")
+                .markClockIndependent()
                 .bindKernel(DateTimeFieldFunctions::bindTruncation);
         FUNCTIONS
                 .declare("date_trunc(text, interval) interval", "Truncates to a unit.")

@@ -41,11 +41,13 @@ public final class DateTimeFunctions {
         FUNCTIONS
                 .declare(
                         "timezone(text, timestamptz) timestamp", "value AT TIME ZONE zone: the local time in the zone.")
+                .markClockIndependent()
                 .bindKernel(DateTimeFunctions::bindZoneConversion);
         FUNCTIONS
                 .declare(
                         "timezone(text, timestamp) timestamptz",
                         "value AT TIME ZONE zone: the instant of this local time in the zone.")
+                .markClockIndependent()
                 .bindKernel(DateTimeFunctions::bindZoneConversion);
         FUNCTIONS
                 .declare("timezone(interval, timestamptz) timestamp", "The local time at an offset east of UTC.")
@@ -106,6 +108,7 @@ public final class DateTimeFunctions {
                 .declare(
                         "make_timestamptz(int4, int4, int4, int4, int4, float8, text?) timestamptz",
                         "As make_timestamp, in the given or the session's time zone.")
+                .markClockIndependent()
                 .evaluateRows(row -> (row.getCount() > 6
                                 ? row.compileCached(row.getString(6), DateTimeFunctions::parseIsoZone)
                                 : row.getSessionZone())

@@ -56,6 +56,7 @@ public final class ArrayFunctions {
                         NestedKernels.buildArrays(site.resultType().getElementType(), arguments, rowCount));
         FUNCTIONS
                 .declare("$row(any...?) record", "ROW(fields).")
+                .markClockIndependent()
                 .markInternal()
                 .markInfallible()
                 .acceptNulls()
@@ -63,12 +64,14 @@ public final class ArrayFunctions {
                 .bindKernel(_ -> NestedKernels::buildStructs);
         FUNCTIONS
                 .declare("$field(any, int4) any", "(record).field, also for each struct in an array or a map.")
+                .markClockIndependent()
                 .markInternal()
                 .markInfallible()
                 .bindKernel(site -> (arguments, _) -> NestedKernels.selectField(
                         arguments[0], site.getType(0), (int) Vectors.getLongs(arguments[1])[0]));
         FUNCTIONS
                 .declare("$subscript(T[], int4) T", "array[index].")
+                .markClockIndependent()
                 .markInternal()
                 .markInfallible()
                 .bindKernel(site ->

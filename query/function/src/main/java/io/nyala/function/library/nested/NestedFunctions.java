@@ -71,6 +71,7 @@ public final class NestedFunctions {
                 .rewriteCall(arguments -> buildLookup(arguments.getFirst(), arguments.getLast()));
         FUNCTIONS
                 .declare("$map_value(anymap, any) any", "map[key], with a key of the map's key type.")
+                .markClockIndependent()
                 .markInternal()
                 .markInfallible()
                 .bindKernel(site ->

@@ -51,9 +51,11 @@ public final class FormattingFunctions {
                 .evaluateRows(FormattingFunctions::formatNumber);
         FUNCTIONS
                 .declare("to_date(text, text) date", "Parses by a template.")
+                .markClockIndependent()
                 .evaluateRows(row -> new DateScanner(getDateTemplate(row), row.getString(0)).getDate());
         FUNCTIONS
                 .declare("to_timestamp(text, text) timestamptz", "Parses by a template.")
+                .markClockIndependent()
                 .evaluateRows(row ->
                         new DateScanner(getDateTemplate(row), row.getString(0)).getTimestamp(row.getSessionZone()));
         FUNCTIONS
