@@ -96,7 +96,9 @@ class RepeatedEvaluationTest extends CacheTestBase {
 
     @Test
     void approximateCountHoldsForStructuredKeys() throws SQLException {
-        execute("CREATE TABLE keys (high int, low int, reading numeric)");execute("INSERT INTO keys SELECT i % 500, i / 500, i % 500 * 4294967296 + i / 500 FROM generate_series(0, 249999) i");
+        execute("CREATE TABLE keys (high int, low int, reading numeric)");
+        execute(
+                "INSERT INTO keys SELECT i % 500, i / 500, i % 500 * 4294967296 + i / 500 FROM generate_series(0, 249999) i");
         for (String key : List.of(
                 "reading",
                 "(high * 18446744073709551616 + low * 133143986176)::numeric(38,0)",
