@@ -1,5 +1,10 @@
 package io.nyala.catalog;
 
+import io.nyala.metadata.proto.ReplicaTime;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.proto.AdmissionResponse;
+import io.nyala.metadata.proto.AdmissionRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -21,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a leader on real Ratis replicas does once its followers no longer answer. */
+/** What a leader on real Ratis replicas does once its followers no longer answer, or a commit is late. */
 @Timeout(120)
 class LeadershipTest {
     @TempDir
@@ -59,6 +64,38 @@ class LeadershipTest {
                 return !cluster.getCatalog(leaderIndex).isLeader();
             });
         }
+    }
+
+    @Test
+    void commitEntersTheLogOnlyBeforeItsDeadline() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1).startAll(1)) {
+            ReplicaTime now = getConnection(cluster, 0)
+                    .request(MetadataMessages.ADMIT_COMMIT, AdmissionRequest.getDefaultInstance(), AdmissionResponse.parser(), MetadataService.TIMEOUT)
+                    .join()
+                    .getReading()
+                    .getTime();
+            ReplicaTime later = now.toBuilder().setNanos(now.getNanos() + Duration.ofHours(1).toNanos()).build();
+
+            assertThat(sendCommit(cluster, now)).isEqualTo(CommitResponse.Outcome.OUTCOME_REFUSED);
+            assertThat(sendCommit(cluster, later.toBuilder().setClockId(now.getClockId() + 1).build()))
+                    .isEqualTo(CommitResponse.Outcome.OUTCOME_REFUSED);
+            assertThat(cluster.getWorker(0).getFencedSnapshot(0, false).join().findSchema("late")).isEmpty();
+            assertThat(sendCommit(cluster, later)).isEqualTo(CommitResponse.Outcome.OUTCOME_APPLIED);
+        }
+    }
+
+    private static CommitResponse.Outcome sendCommit(TestCluster cluster, ReplicaTime deadline) {
+        Change change = new Change.CreateSchema(cluster.getWorker(0).allocateObjectId(), "late", Role.ADMINISTRATOR_ID);
+        CommitRequest request = CommitRequest.newBuilder()
+                .setCommitId(1)
+                .setSync(true)
+                .setDeadline(deadline)
+                .setChanges(ChangeWriter.encodeChanges(List.of(change)))
+                .build();
+        return getConnection(cluster, 0)
+                .request(MetadataMessages.COMMIT, request, CommitResponse.parser(), MetadataService.TIMEOUT)
+                .join()
+                .getOutcome();
     }
 
     private static void disconnectFollowers(TestCluster cluster, int leaderIndex) {

@@ -127,6 +127,12 @@ final class CatalogStateMachine extends BaseStateMachine {
     }
 
     @Override
+    public TransactionContext preAppendTransaction(TransactionContext transaction) throws IOException {
+        ConditionalMessage.checkPrecondition(transaction);
+        return transaction;
+    }
+
+    @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         ByteString data = entry.getStateMachineLogEntry().getLogData();

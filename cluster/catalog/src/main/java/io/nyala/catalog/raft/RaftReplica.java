@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import java.util.function.BooleanSupplier;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -155,8 +156,7 @@ final class RaftReplica implements Closeable {
 
     CompletableFuture<ByteBuffer> awaitFullReplication() {
         return submitRequest(
-                RaftClientRequest.watchRequestType(division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL),
-                new byte[0]);
+                RaftClientRequest.watchRequestType(division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL), Message.EMPTY);
     }
 
     ReplicaStatus getStatus(boolean serving) {
@@ -197,7 +197,7 @@ final class RaftReplica implements Closeable {
         }
         return link.confirmTerm(term, followerId -> createHeader(server.getId(), followerId))
                 .thenCompose(isConfirmed -> isConfirmed
-                        ? submitRequest(RaftClientRequest.readRequestType(), new byte[0])
+                        ? submitRequest(RaftClientRequest.readRequestType(), Message.EMPTY)
                         : CompletableFuture.failedFuture(createLeadershipError(null)))
                 .thenRun(() -> {
                     if (getLeaderTerm() != term) {
@@ -225,14 +225,18 @@ final class RaftReplica implements Closeable {
     }
 
     /** Returns the state machine's reply. */
-    CompletableFuture<ByteBuffer> submitRequest(RaftClientRequest.Type type, byte[] content) {
+    CompletableFuture<ByteBuffer> appendEntry(byte[] content, BooleanSupplier precondition) {
+        return submitRequest(RaftClientRequest.writeRequestType(), new ConditionalMessage(ByteString.copyFrom(content), precondition));
+    }
+
+    private CompletableFuture<ByteBuffer> submitRequest(RaftClientRequest.Type type, Message message) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())
                 .setGroupId(GROUP_ID)
                 .setCallId(lastCallId.incrementAndGet())
                 .setType(type)
-                .setMessage(Message.valueOf(ByteString.copyFrom(content)))
+                .setMessage(message)
                 .build();
         try {
             return server.submitClientRequestAsync(request).thenApply(RaftReplica::readContent);

@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.nyala.catalog.proto.CatalogEntry;
@@ -112,9 +113,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
-    public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry) {
+    public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry, BooleanSupplier precondition) {
         return CompletableFuture.supplyAsync(
-                        () -> getReplica().submitRequest(RaftClientRequest.writeRequestType(), entry.toByteArray()),
+                        () -> getReplica().appendEntry(entry.toByteArray(), precondition),
                         executor)
                 .thenCompose(Function.identity())
                 .thenApply(content -> Payloads.parse(CommitResponse.parser(), Unpooled.wrappedBuffer(content)));

@@ -1,5 +1,7 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.state.Delta;
+import java.util.concurrent.CompletableFuture;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -43,6 +45,7 @@ public final class CatalogService implements AutoCloseable {
     private final WorkerRegistry workers = new WorkerRegistry();
     private final TopicPublisher publisher;
     private final BlobServer blobServer;
+ private final ReplicaClock clock;
     private final Registration tickTimer;
     private final LeaderAnnouncer announcer = new LeaderAnnouncer(workers);
     private @Nullable LogVerifier verifier;
@@ -57,6 +60,7 @@ public final class CatalogService implements AutoCloseable {
         this.runtime = runtime;
         RpcTransport transport = runtime.transport();
         controlLoop = transport.getControlLoop();
+ clock = new ReplicaClock(runtime);
         publisher = new TopicPublisher(transport, Topic.METADATA, runtime.store());
         publisher.setAvailable(false);
         blobServer = new BlobServer(transport, runtime.store()::getState, runtime.backgroundExecutor());
@@ -207,7 +211,7 @@ public final class CatalogService implements AutoCloseable {
         waitTickCount = 0;
         workers.abandonNodes(Set.of());
         runtime.log().markCaughtUp();
-        ServingLeader started = new ServingLeader(config, runtime, workers, announcer, blobServer);
+        ServingLeader started = new ServingLeader(config, runtime, workers, announcer, blobServer, clock);
         leader = started;
         awaitingFirstWorker = false;
         publisher.setAvailable(true);
@@ -256,11 +260,12 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void handleAdmissionRequest(InboundMessage message) {
-        if (leader == null) {
-            message.respond(AdmissionResponse.getDefaultInstance());
-        } else {
-            message.respondWhenComplete(leader.admitCommit(message.parsePayload(AdmissionRequest.parser())));
-        }
+        AdmissionRequest request = message.parsePayload(AdmissionRequest.parser());
+        CompletableFuture<AdmissionResponse> response = leader == null || request.getSizeBytes() <= Delta.MAX_INLINE_MANIFEST_BYTES
+                ? CompletableFuture.completedFuture(AdmissionResponse.getDefaultInstance())
+                : leader.admitCommit(request);
+        message.respondWhenComplete(response.thenApply(
+                answer -> answer.toBuilder().setReading(clock.createReading()).build()));
     }
 
     private void handleCommit(InboundMessage message, CommitRequest request) {
@@ -269,7 +274,8 @@ public final class CatalogService implements AutoCloseable {
         } else {
             // The sender applies the commit before it answers its client.
             publisher.prioritizeSubscriber(message.getConnection());
-            message.respondWhenComplete(leader.commit(request));
+            message.respondWhenComplete(leader.commit(request).thenApply(
+                response -> response.toBuilder().setReading(clock.createReading()).build()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import java.util.function.BooleanSupplier;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
@@ -14,8 +15,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The consensus underneath a CatalogStore. Futures may complete on any thread. */
 public interface ReplicatedLog {
-    /** Commits and applies entry. After a failure the entry may still be applied. */
-    CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry);
+    /**
+     * Commits and applies entry. After a failure the entry may still be applied, unless precondition has returned false.
+     *
+     * @param precondition is tested on any thread, atomically with giving entry its index in the log
+     */
+    CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry, BooleanSupplier precondition);
 
     /** Completes once the local store has every entry that was committed before this call. */
     CompletableFuture<Void> awaitLinearizableRead();
@@ -47,11 +52,18 @@ public interface ReplicatedLog {
     /** Keeps state on this replica's disk, and raises an alert. Call before an entry replaces it by another history. */
     CompletableFuture<Void> archiveState(MetadataState state);
 
+    default CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry) {
+        return appendEntry(entry, () -> true);
+    }
+
     default CompletableFuture<CommitResponse> appendCommit(CommitRequest request) {
+        return appendCommit(request, () -> true);
+    }
+
+    default CompletableFuture<CommitResponse> appendCommit(CommitRequest request, BooleanSupplier precondition) {
         return appendEntry(CatalogEntry.newBuilder()
                 .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
-                .setCommit(request.toByteString())
-                .build());
+                .setCommit(request.toByteString()).build(), precondition);
     }
 
     /** Commits bookkeeping that is harmless to apply twice. */

@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -44,20 +45,22 @@ final class ServingLeader {
     private final SyncTracker syncTracker;
     private final ExpiryTracker expiryTracker;
     private final BulkStager stager;
+ private final ReplicaClock clock;
     private final BulkCommitQueue bulkQueue = new BulkCommitQueue(MAX_PENDING_COMMIT_BYTES);
     private final DurablePrefix syncPrefix;
     private final DurablePrefix unsynchronizedPrefix;
     private CompletableFuture<?> runningWitnessChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> runningExpiry = CompletableFuture.completedFuture(null);
     private long pendingCommitBytes;
-    private boolean stopped;
+    private volatile boolean stopped;
 
     ServingLeader(
             CatalogConfig config,
             CatalogRuntime runtime,
             WorkerRegistry workers,
             LeaderAnnouncer announcer,
-            BlobServer blobServer) {
+            BlobServer blobServer, ReplicaClock clock) {
+ this.clock = clock;
         this.runtime = runtime;
         this.workers = workers;
         this.controlLoop = runtime.transport().getControlLoop();
@@ -145,7 +148,7 @@ final class ServingLeader {
         bulkQueue.startCommit(request.getCommitId());
         MetadataState base = runtime.store().getState();
         return stager.stageRequest(request)
-                .thenCompose(_ -> runtime.log().appendCommit(request))
+                .thenCompose(_ -> appendBeforeDeadline(request))
                 .whenCompleteAsync(
                         (_, _) -> {
                             pendingCommitBytes -= sizeBytes;
@@ -153,11 +156,32 @@ final class ServingLeader {
                         },
                         controlLoop)
                 .thenComposeAsync(
-                        response -> response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED
-                                ? CompletableFuture.completedFuture(response)
-                                : waitUntilAcknowledgeable(request, base, response.getVersion())
-                                        .thenApply(_ -> response),
+                        response -> waitUntilFinal(request, base, response).thenApply(_ -> response),
                         controlLoop);
+    }
+
+    /** The replica may lead a later term by the time of the append, whose log is not verified yet. */
+    private CompletableFuture<CommitResponse> appendBeforeDeadline(CommitRequest request) {
+        AtomicBoolean isRefused = new AtomicBoolean();
+        return runtime.log()
+                .appendCommit(request, () -> {
+                    isRefused.set(stopped || clock.isExpired(request));
+                    return !isRefused.get();
+                })
+                .exceptionallyCompose(error -> isRefused.get()
+                        ? CompletableFuture.completedFuture(createRefusal("the commit did not reach the catalog's log in time"))
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    /** The rejection of a retry also decides the earlier copies, one of which a recovery could otherwise bring back. */
+    private CompletableFuture<Void> waitUntilFinal(CommitRequest request, MetadataState base, CommitResponse response) {
+        return switch (response.getOutcome()) {
+            case OUTCOME_APPLIED, OUTCOME_DUPLICATE_LABEL -> waitUntilAcknowledgeable(request, base, response.getVersion());
+            case OUTCOME_REJECTED -> request.getRetry()
+                    ? waitUntilAcknowledgeable(request, base, runtime.store().getState().getVersion())
+                    : CompletableFuture.completedFuture(null);
+            case OUTCOME_REFUSED, UNRECOGNIZED -> CompletableFuture.completedFuture(null);
+        };
     }
 
     void handleReport(WorkerRegistry.Worker worker, WorkerRegistry.@Nullable Worker previous) {

@@ -36,7 +36,11 @@ public enum FenceRule {
     /** Removing a silent witness does not lower the number of witnesses that must apply a change of the set. */
     REMOVED_WITNESS_MAY_RUN,
     /** A leader discards the reports that precede a witness's restart, or its answer to a recovering node. */
-    RECOVERY_INVALIDATES_REPORTS;
+    RECOVERY_INVALIDATES_REPORTS,
+    /** A commit enters the log only before the deadline at which its sender reports an unknown outcome. */
+    COMMIT_EXPIRES,
+    /** A rejection is reported only if no other copy of the commit can still be applied. */
+    REJECTION_COVERS_ALL_COPIES;
 
     public static final Set<FenceRule> ALL = Set.of(values());
 }

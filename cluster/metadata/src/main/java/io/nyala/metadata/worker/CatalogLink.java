@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.metadata.proto.ReplicaReading;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -48,7 +49,8 @@ final class CatalogLink implements AutoCloseable {
     private volatile @Nullable Leader leader;
     private volatile long outageStartNanos;
     private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
-    private Registration reportTimer = () -> {};
+    private @Nullable LeaderReading lastReading;
+ private Registration reportTimer = () -> {};
     private volatile boolean closed;
 
     /** The catalog replica that serves, and the connection on which it said so. */
@@ -99,6 +101,18 @@ final class CatalogLink implements AutoCloseable {
     @Nullable
     Leader findLeader() {
         return leader;
+    }
+
+    /** Call on the control loop as soon as reading has arrived from sender. */
+    LeaderReading recordReading(Leader sender, ReplicaReading reading) {
+        controlLoop.checkInLoop();
+        lastReading = new LeaderReading(sender, reading, controlLoop.getNanos());
+        return lastReading;
+    }
+
+    /** Call on the control loop. */
+    Optional<LeaderReading> findRecentReading(Leader sender) {
+        return Optional.ofNullable(lastReading).filter(reading -> reading.isRecent(sender, controlLoop.getNanos()));
     }
 
     /** Returns for how long no replica has served, or 0 if one does. */

@@ -1,5 +1,7 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.metadata.fence.FenceRule;
+import java.util.Set;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.proto.AdmissionRequest;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one commit until it has a definite outcome or its deadline has passed. Every copy has the same commit id, so the
- * catalog applies at most one. A bulk commit first waits for its admission, which moves the deadline.
+ * catalog applies at most one, and the deadline on the leader's clock, so none enters the log later.
+ * A bulk commit first waits for its admission, which moves the deadline.
  * State is confined to the control loop.
  */
 final class CommitAttempt {
@@ -36,17 +39,23 @@ final class CommitAttempt {
     private final CatalogLink link;
     private final CommitRequest request;
     private final Duration timeout;
+ private final Set<FenceRule> rules;
     private final long startNanos;
     private final CompletableFuture<CommitResponse> result = new CompletableFuture<>();
     private CatalogLink.@Nullable Leader addressedLeader;
     /** The copies that have been sent and not refused, and so may be applied. */
     private int undecidedCount;
 
+    /** Below the version of every copy. This worker's own version may be ahead of a recovered catalog's. */
+    private long baseVersion;
+
     private String lastObstacle;
     private long deadlineNanos;
     private volatile Registration deadlineTimer = () -> {};
 
-    CommitAttempt(RpcTransport transport, CatalogLink link, CommitRequest request, Duration baseTimeout) {
+    CommitAttempt(RpcTransport transport, CatalogLink link, CommitRequest request, Duration baseTimeout, Set<FenceRule> rules) {
+ this.rules = rules;
+ this.baseVersion = request.getSenderVersion();
         this.transport = transport;
         this.controlLoop = transport.getControlLoop();
         this.link = link;
@@ -85,14 +94,17 @@ final class CommitAttempt {
         addressedLeader = leader;
         if (request.getChanges().size() > Delta.MAX_INLINE_MANIFEST_BYTES) {
             requestAdmission(leader);
+        } else if (request.getCommitId() == 0) {
+            sendCommit(leader, null);
         } else {
-            sendCommit(leader);
+            link.findRecentReading(leader).ifPresentOrElse(reading -> sendCommit(leader, reading), () -> requestAdmission(leader));
         }
     }
 
-    /** The commit is sent after an error too, since a catalog of an earlier release has no queue. */
+    /** A catalog of an earlier release gives no reading, and enforces no deadline. */
     private void requestAdmission(CatalogLink.Leader leader) {
         long requestNanos = controlLoop.getNanos();
+ lastObstacle = "the catalog replica " + leader.address() + " has not answered";
         AdmissionRequest admission = AdmissionRequest.newBuilder()
                 .setCommitId(request.getCommitId())
                 .setSizeBytes(request.getChanges().size())
@@ -103,15 +115,12 @@ final class CommitAttempt {
                         (response, error) -> {
                             if (result.isDone() || addressedLeader != leader) {
                                 return;
-                            } else if (!leader.connection().isOpen()) {
+                            } else if (error != null) {
                                 addressedLeader = null;
-                            } else if (error == null && response.getQueued()) {
+                                lastObstacle = NyalaException.from(error).getMessage();
+                            } else if (response.getQueued()) {
                                 extendDeadline(controlLoop.getNanos() - requestNanos);
-                                requestAdmission(leader);
-                            } else {
-                                sendCommit(leader);
-                            }
-                        },
+                                requestAdmission(leader); } else { sendCommit(leader, response.hasReading() ? link.recordReading(leader, response.getReading()) : null); } },
                         controlLoop);
     }
 
@@ -121,24 +130,35 @@ final class CommitAttempt {
         deadlineTimer = controlLoop.schedule(Duration.ofNanos(deadlineNanos - controlLoop.getNanos()), this::giveUp);
     }
 
-    private void sendCommit(CatalogLink.Leader leader) {
-        CommitRequest copy = request.toBuilder().setRetry(undecidedCount > 0).build();
+    private void sendCommit(CatalogLink.Leader leader, @Nullable LeaderReading reading) {
+        CommitRequest.Builder builder = request.toBuilder();
+        if (reading != null) {
+            baseVersion = Math.min(baseVersion, reading.reading().getVersion());
+            builder.setDeadline(reading.convertTime(deadlineNanos));
+        }
+        CommitRequest copy = builder.setSenderVersion(baseVersion).setRetry(undecidedCount > 0).build();
         undecidedCount++;
         Connection connection = Lane.selectBySize(request.getChanges().size()) == Lane.BULK
                 ? transport.getConnection(leader.address(), Lane.BULK)
                 : leader.connection();
         connection
                 .request(MetadataMessages.COMMIT, copy, CommitResponse.parser(), timeout)
-                .whenCompleteAsync((response, error) -> handleResponse(leader, response, error), controlLoop);
+                .whenCompleteAsync((response, error) -> handleResponse(leader, copy, response, error), controlLoop);
     }
 
-    private void handleResponse(CatalogLink.Leader leader, CommitResponse response, @Nullable Throwable error) {
+    private void handleResponse(CatalogLink.Leader leader, CommitRequest copy, CommitResponse response, @Nullable Throwable error) {
         if (addressedLeader == leader) {
             addressedLeader = null;
         }
         if (error != null) {
             lastObstacle = NyalaException.from(error).getMessage();
-        } else if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REFUSED) {
+        return;
+        }
+        if (response.hasReading()) {
+            link.recordReading(leader, response.getReading());
+        }
+        if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REFUSED
+                || (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED && !decidesAllCopies(copy))) {
             undecidedCount--;
             lastObstacle = response.getMessage();
         } else if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED) {
@@ -148,6 +168,11 @@ final class CommitAttempt {
         } else {
             result.complete(response);
         }
+    }
+
+    /** The catalog records the rejection of a retry, and then rejects every other copy too. */
+    private boolean decidesAllCopies(CommitRequest rejectedCopy) {
+        return rejectedCopy.getRetry() || undecidedCount == 1 || !rules.contains(FenceRule.REJECTION_COVERS_ALL_COPIES);
     }
 
     private void giveUp() {
@@ -161,7 +186,7 @@ final class CommitAttempt {
                             SqlState.STATEMENT_COMPLETION_UNKNOWN,
                             "the commit was sent, but was not confirmed within " + timeout.toSeconds()
                                     + " s, so it may or may not take effect")
-                    .withHint("Check the data before repeating the statement, or load with a label."));
+                    .withHint("Repeat the transaction under the same load_label. Without a label, check the data only after a later write has succeeded: until then the commit can still take effect."));
         }
     }
 }

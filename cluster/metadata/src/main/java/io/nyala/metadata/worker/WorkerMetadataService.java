@@ -214,7 +214,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .addAllWriteIds(writeIds)
                 .build();
         CompletableFuture<CommitResponse> response = encodedChanges.size() <= MAX_COMMIT_BYTES
-                ? new CommitAttempt(transport, link, request, timeout).start()
+                ? new CommitAttempt(transport, link, request, timeout, runtime.rules()).start()
                 : CompletableFuture.failedFuture(new NyalaException(
                                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                                 "the commit has %d bytes of metadata, but the limit is %d"
@@ -372,9 +372,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                         transport,
                         link,
                         request.setChanges(ChangeWriter.encodeChanges(operations))
-                                .build(),
-                        timeout)
-                .start();
+                                .build(), timeout, runtime.rules()).start();
     }
 
     private CompletableFuture<Void> waitForVersion(long version) {

@@ -1,5 +1,6 @@
 package io.nyala.testing.simulation;
 
+import io.nyala.rpc.Connection;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.Registration;
@@ -30,6 +31,13 @@ public final class SimulatedNetwork {
     private List<Runnable> healListeners = new ArrayList<>();
     private Duration maxDelay = Duration.ofMillis(2);
     private double lossProbability;
+    private MessageDelays messageDelays = (_, _) -> Duration.ZERO;
+
+    /** Holds single messages back, as a socket buffer or a queue of the receiver does. */
+    public interface MessageDelays {
+        /** @param connection the receiver's end, which may be closed before the message is handled */
+        Duration chooseDelay(int messageType, Connection connection);
+    }
 
     public SimulatedNetwork(Simulator simulator) {
         this.simulator = simulator;
@@ -65,6 +73,21 @@ public final class SimulatedNetwork {
     public void setConditions(Duration newMaxDelay, double newLossProbability) {
         maxDelay = newMaxDelay;
         lossProbability = newLossProbability;
+    }
+
+    /** Applies to requests and to their responses. */
+    public void setMessageDelays(MessageDelays delays) {
+        messageDelays = delays;
+    }
+
+    /** Runs handler on receiver after the delay of setMessageDelays. */
+    void deliverMessage(SimulatedTransport receiver, int messageType, Connection connection, Runnable handler) {
+        Duration delay = messageDelays.chooseDelay(messageType, connection);
+        if (delay.isZero()) {
+            handler.run();
+        } else {
+            simulator.schedule(delay, () -> receiver.runTask(handler));
+        }
     }
 
     /** Blocks the traffic from each sender to each receiver for which isBlocked holds, until the result is closed. */

@@ -111,8 +111,8 @@ final class SimulatedRaft implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry) {
-        if (getLeaderTerm() == 0) {
+    public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry, BooleanSupplier precondition) {
+ if (getLeaderTerm() == 0 || !precondition.getAsBoolean()) {
             return CompletableFuture.failedFuture(createLeadershipError());
         }
         CompletableFuture<CommitResponse> response = new CompletableFuture<>();

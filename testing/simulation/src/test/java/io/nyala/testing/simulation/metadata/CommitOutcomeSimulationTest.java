@@ -1,0 +1,151 @@
+package io.nyala.testing.simulation.metadata;
+
+import java.util.Map;
+import io.nyala.metadata.MetadataSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.nyala.testing.simulation.Simulator;
+import io.nyala.metadata.protocol.MetadataMessages;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.EnumSet;
+import org.jspecify.annotations.Nullable;
+import io.nyala.metadata.MetadataService;
+import io.nyala.common.SqlState;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.Change;
+import io.nyala.rpc.Registration;
+import java.util.random.RandomGenerator;
+import io.nyala.metadata.access.Role;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import io.nyala.catalog.state.CatalogStore;
+import java.util.stream.IntStream;
+/**
+ * Delays commit messages and their responses beyond the deadline and across elections, and breaks their connections, so that
+ * several copies of a commit are in flight. Then it compares the outcome of each client with a replay of the log.
+ */
+class CommitOutcomeSimulationTest {
+    private static final int SEED_COUNT = Integer.getInteger("nyala.simulation.seeds", 20);
+    private static final int STEP_COUNT = 600;
+    private static final Duration STEP = Duration.ofMillis(100);
+    private static final Duration MAX_DELAY = Duration.ofSeconds(40);
+    /** These two schemas compete for one name, so a rejected commit can be valid a moment later. */
+    private static final List<Integer> CONTENDED_IDS = List.of(MetadataSnapshot.FIRST_OBJECT_ID, MetadataSnapshot.FIRST_OBJECT_ID + 1);
+
+    /** @param schemaId the schema that the commit creates, by which the log shows it */
+    private record Outcome(int schemaId, long startNanos, long endNanos, @Nullable SqlState errorState) {}
+
+    @Test
+    void everyOutcomeMatchesTheLog() {
+        IntStream.range(0, SEED_COUNT).forEach(seed -> assertThat(findViolations(seed, FenceRule.ALL)).as("seed %d", seed).isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COMMIT_EXPIRES, after the later", "REJECTION_COVERS_ALL_COPIES, although it failed"})
+    void plantedDefectIsFound(FenceRule disabledRule, String expectedViolation) {
+        Set<FenceRule> rules = EnumSet.complementOf(EnumSet.of(disabledRule));
+        assertThat(IntStream.range(0, SEED_COUNT)
+                .anyMatch(seed -> findViolations(seed, rules).stream().anyMatch(violation -> violation.contains(expectedViolation)))).isTrue();
+    }
+
+    private static List<String> findViolations(int seed, Set<FenceRule> rules) {
+        MetadataCluster cluster = new MetadataCluster(seed, seed % 4 == 0 ? 1 : 3, 4, rules);
+        Simulator simulator = cluster.simulator;
+        RandomGenerator random = simulator.getRandom();
+        CONTENDED_IDS.forEach(id -> cluster.getService("worker-0").submitCommit(List.of(createSchema(id)), List.of(), true, MetadataService.TIMEOUT));
+        simulator.runFor(Duration.ofSeconds(1));
+        cluster.network.setMessageDelays((messageType, connection) -> {
+            if (messageType != MetadataMessages.COMMIT || random.nextInt(4) > 0) {
+                return Duration.ZERO;
+            } else if (random.nextInt(8) == 0) {
+                connection.close("the simulation breaks the connection");
+            }
+            return simulator.chooseDuration(random.nextBoolean() ? MAX_DELAY : Duration.ofSeconds(4));
+        });
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            startCommit(cluster, CONTENDED_IDS.getLast() + 1 + step, outcomes);
+            if (random.nextInt(50) == 0) {
+                deposeLeader(cluster);
+            }
+            simulator.runFor(STEP);
+        }
+        simulator.runFor(MAX_DELAY.multipliedBy(2));
+        assertThat(outcomes).hasSize(STEP_COUNT).anyMatch(outcome -> outcome.errorState() == null);
+        return compareOutcomes(outcomes, replayLog(cluster));
+    }
+
+    private static void startCommit(MetadataCluster cluster, int schemaId, List<Outcome> outcomes) {
+        Simulator simulator = cluster.simulator;
+        int renamedId = simulator.chooseElement(CONTENDED_IDS);
+        Change rename = new Change.RenameSchema(renamedId, simulator.getRandom().nextBoolean() ? "contended" : "r" + schemaId);
+        long startNanos = simulator.getNanos();
+        cluster.getService(simulator.chooseElement(cluster.getWorkerNames()))
+                .submitCommit(List.of(createSchema(schemaId), rename), List.of(), simulator.getRandom().nextBoolean(), MetadataService.TIMEOUT)
+                .whenComplete((_, error) -> outcomes.add(new Outcome(schemaId, startNanos, simulator.getNanos(),
+                        error == null ? null : NyalaException.from(error).getSqlState())));
+    }
+
+    private static void deposeLeader(MetadataCluster cluster) {
+        cluster.catalog.findLeaderName().ifPresent(name -> {
+            if (cluster.simulator.getRandom().nextInt(3) == 0) {
+                cluster.catalog.startReplica(name);
+            } else {
+                Registration partition = cluster.network.addPartition((sender, receiver) -> cluster.catalog.names.containsAll(List.of(sender, receiver))
+                        && (sender.equals(name) || receiver.equals(name)));
+                cluster.simulator.schedule(cluster.simulator.chooseDuration(Duration.ofSeconds(5)), partition::close);
+            }
+        });
+    }
+
+    /** Returns the version that created each schema. */
+    private static Map<Integer, Long> replayLog(MetadataCluster cluster) {
+        CatalogStore store = new CatalogStore();
+        Map<Integer, Long> versionsBySchemaId = new HashMap<>();
+        store.setVersionListener(_ -> store.getState().getSchemas()
+                .forEach(schema -> versionsBySchemaId.putIfAbsent(schema.id(), store.getState().getVersion())));
+        for (CatalogDisk.Entry entry : cluster.catalog.disks.get(cluster.catalog.findLeaderName().orElseThrow()).entries) {
+            try {
+                if (entry.content() != null) {
+                    store.applyEntry(entry.content());
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return versionsBySchemaId;
+    }
+
+    private static List<String> compareOutcomes(List<Outcome> outcomes, Map<Integer, Long> versionsBySchemaId) {
+        List<String> violations = new ArrayList<>();
+        for (Outcome outcome : outcomes) {
+            Long version = versionsBySchemaId.get(outcome.schemaId());
+            if (version == null) {
+                if (outcome.errorState() == null) {
+                    violations.add("the log lacks the acknowledged " + outcome);
+                }
+            } else if (outcome.errorState() != null && outcome.errorState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                violations.add("the log has " + outcome + " although it failed");
+            } else {
+                outcomes.stream()
+                        .filter(later -> later.errorState() == null
+                                && later.startNanos() >= outcome.endNanos()
+                                && versionsBySchemaId.getOrDefault(later.schemaId(), Long.MAX_VALUE) < version)
+                        .findFirst()
+                        .ifPresent(later -> violations.add("the log has " + outcome + " after the later " + later));
+            }
+        }
+        return violations;
+    }
+
+    private static Change createSchema(int schemaId) {
+        return new Change.CreateSchema(schemaId, "s" + schemaId, Role.ADMINISTRATOR_ID);
+    }
+}
