@@ -1,17 +1,17 @@
 package io.nyala.catalog;
 
-import io.nyala.metadata.proto.ReplicaTime;
-import io.nyala.metadata.access.Role;
-import io.nyala.metadata.Change;
-import io.nyala.metadata.proto.AdmissionResponse;
-import io.nyala.metadata.proto.AdmissionRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.proto.AdmissionRequest;
+import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.proto.ReplicaTime;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.ChangeWriter;
 import io.nyala.rpc.Connection;
@@ -70,16 +70,25 @@ class LeadershipTest {
     void commitEntersTheLogOnlyBeforeItsDeadline() throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 1).startAll(1)) {
             ReplicaTime now = getConnection(cluster, 0)
-                    .request(MetadataMessages.ADMIT_COMMIT, AdmissionRequest.getDefaultInstance(), AdmissionResponse.parser(), MetadataService.TIMEOUT)
+                    .request(
+                            MetadataMessages.ADMIT_COMMIT,
+                            AdmissionRequest.getDefaultInstance(),
+                            AdmissionResponse.parser(),
+                            MetadataService.TIMEOUT)
                     .join()
                     .getReading()
                     .getTime();
-            ReplicaTime later = now.toBuilder().setNanos(now.getNanos() + Duration.ofHours(1).toNanos()).build();
+            ReplicaTime later = now.toBuilder()
+                    .setNanos(now.getNanos() + Duration.ofHours(1).toNanos())
+                    .build();
 
             assertThat(sendCommit(cluster, now)).isEqualTo(CommitResponse.Outcome.OUTCOME_REFUSED);
-            assertThat(sendCommit(cluster, later.toBuilder().setClockId(now.getClockId() + 1).build()))
+            assertThat(sendCommit(
+                            cluster,
+                            later.toBuilder().setClockId(now.getClockId() + 1).build()))
                     .isEqualTo(CommitResponse.Outcome.OUTCOME_REFUSED);
-            assertThat(cluster.getWorker(0).getFencedSnapshot(0, false).join().findSchema("late")).isEmpty();
+            assertThat(cluster.getWorker(0).getFencedSnapshot(0, false).join().findSchema("late"))
+                    .isEmpty();
             assertThat(sendCommit(cluster, later)).isEqualTo(CommitResponse.Outcome.OUTCOME_APPLIED);
         }
     }

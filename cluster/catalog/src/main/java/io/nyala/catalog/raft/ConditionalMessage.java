@@ -1,9 +1,9 @@
 package io.nyala.catalog.raft;
 
-import org.apache.ratis.statemachine.TransactionContext;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.exceptions.StateMachineException;
+import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /** The content of a log entry that the leader appends only if precondition still holds. */

@@ -83,14 +83,12 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
         }
     }
 
-    /** Whether every follower has answered this leader within RESPONSIVE_MILLIS. */
-    boolean areFollowersResponsive() {
-        return !followers.isEmpty() && countResponsiveFollowers() == followers.size();
-    }
-
     /** Whether this leader and the followers that have answered it within RESPONSIVE_MILLIS are a majority. */
     boolean isMajorityResponsive() {
-        return countResponsiveFollowers() >= addresses.size() / 2;
+        return followers.values().stream()
+                        .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < RESPONSIVE_MILLIS)
+                        .count()
+                >= addresses.size() / 2;
     }
 
     /** Returns whether this leader and the followers that accept it in term after this call are a majority. */
@@ -244,12 +242,6 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private long countResponsiveFollowers() {
-        return followers.values().stream()
-                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < RESPONSIVE_MILLIS)
-                .count();
     }
 
     private byte[] sendRequest(int messageType, RaftRpcRequestProto header, MessageLite request) throws IOException {

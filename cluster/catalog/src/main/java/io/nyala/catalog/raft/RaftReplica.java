@@ -1,6 +1,5 @@
 package io.nyala.catalog.raft;
 
-import java.util.function.BooleanSupplier;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -31,7 +31,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.ReplicationLevel;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -150,15 +149,6 @@ final class RaftReplica implements Closeable {
         return division.getInfo().getLeaderId() != null;
     }
 
-    boolean areFollowersResponsive() {
-        return link.areFollowersResponsive();
-    }
-
-    CompletableFuture<ByteBuffer> awaitFullReplication() {
-        return submitRequest(
-                RaftClientRequest.watchRequestType(division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL), Message.EMPTY);
-    }
-
     ReplicaStatus getStatus(boolean serving) {
         return barrier.createStatus(
                         division.getInfo().getCurrentTerm(), getLastEntry(), serving && getLeaderTerm() != 0)
@@ -226,7 +216,9 @@ final class RaftReplica implements Closeable {
 
     /** Returns the state machine's reply. */
     CompletableFuture<ByteBuffer> appendEntry(byte[] content, BooleanSupplier precondition) {
-        return submitRequest(RaftClientRequest.writeRequestType(), new ConditionalMessage(ByteString.copyFrom(content), precondition));
+        return submitRequest(
+                RaftClientRequest.writeRequestType(),
+                new ConditionalMessage(ByteString.copyFrom(content), precondition));
     }
 
     private CompletableFuture<ByteBuffer> submitRequest(RaftClientRequest.Type type, Message message) {

@@ -1,6 +1,5 @@
 package io.nyala.catalog.raft;
 
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.nyala.catalog.proto.CatalogEntry;
@@ -41,10 +40,10 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,8 +114,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     @Override
     public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry, BooleanSupplier precondition) {
         return CompletableFuture.supplyAsync(
-                        () -> getReplica().appendEntry(entry.toByteArray(), precondition),
-                        executor)
+                        () -> getReplica().appendEntry(entry.toByteArray(), precondition), executor)
                 .thenCompose(Function.identity())
                 .thenApply(content -> Payloads.parse(CommitResponse.parser(), Unpooled.wrappedBuffer(content)));
     }
@@ -167,19 +165,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         if (current != null && current.getLeaderTerm() != 0) {
             current.getBarrier().markCaughtUp();
         }
-    }
-
-    @Override
-    public boolean areAllReplicasResponsive() {
-        RaftReplica current = replica;
-        return current != null && current.areFollowersResponsive();
-    }
-
-    @Override
-    public CompletableFuture<Void> awaitFullReplication() {
-        return CompletableFuture.supplyAsync(() -> getReplica().awaitFullReplication(), executor)
-                .thenCompose(Function.identity())
-                .thenAccept(_ -> {});
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.state.Delta;
-import java.util.concurrent.CompletableFuture;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -15,6 +13,7 @@ import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.Delta;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
@@ -25,6 +24,7 @@ import io.nyala.topic.TopicPublisher;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +45,7 @@ public final class CatalogService implements AutoCloseable {
     private final WorkerRegistry workers = new WorkerRegistry();
     private final TopicPublisher publisher;
     private final BlobServer blobServer;
- private final ReplicaClock clock;
+    private final ReplicaClock clock;
     private final Registration tickTimer;
     private final LeaderAnnouncer announcer = new LeaderAnnouncer(workers);
     private @Nullable LogVerifier verifier;
@@ -60,7 +60,7 @@ public final class CatalogService implements AutoCloseable {
         this.runtime = runtime;
         RpcTransport transport = runtime.transport();
         controlLoop = transport.getControlLoop();
- clock = new ReplicaClock(runtime);
+        clock = new ReplicaClock(runtime);
         publisher = new TopicPublisher(transport, Topic.METADATA, runtime.store());
         publisher.setAvailable(false);
         blobServer = new BlobServer(transport, runtime.store()::getState, runtime.backgroundExecutor());
@@ -261,9 +261,10 @@ public final class CatalogService implements AutoCloseable {
 
     private void handleAdmissionRequest(InboundMessage message) {
         AdmissionRequest request = message.parsePayload(AdmissionRequest.parser());
-        CompletableFuture<AdmissionResponse> response = leader == null || request.getSizeBytes() <= Delta.MAX_INLINE_MANIFEST_BYTES
-                ? CompletableFuture.completedFuture(AdmissionResponse.getDefaultInstance())
-                : leader.admitCommit(request);
+        CompletableFuture<AdmissionResponse> response =
+                leader == null || request.getSizeBytes() <= Delta.MAX_INLINE_MANIFEST_BYTES
+                        ? CompletableFuture.completedFuture(AdmissionResponse.getDefaultInstance())
+                        : leader.admitCommit(request);
         message.respondWhenComplete(response.thenApply(
                 answer -> answer.toBuilder().setReading(clock.createReading()).build()));
     }
@@ -274,8 +275,10 @@ public final class CatalogService implements AutoCloseable {
         } else {
             // The sender applies the commit before it answers its client.
             publisher.prioritizeSubscriber(message.getConnection());
-            message.respondWhenComplete(leader.commit(request).thenApply(
-                response -> response.toBuilder().setReading(clock.createReading()).build()));
+            message.respondWhenComplete(leader.commit(request)
+                    .thenApply(response -> response.toBuilder()
+                            .setReading(clock.createReading())
+                            .build()));
         }
     }
 

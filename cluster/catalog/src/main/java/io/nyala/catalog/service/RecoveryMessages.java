@@ -25,15 +25,9 @@ final class RecoveryMessages {
                 .build();
     }
 
-    static String describeBlockedCommit(List<String> witnessNames, List<String> awaitedNames, boolean sync) {
-        return "the catalog cannot reach a majority of the witnesses %s, and waits for %s; %s. %s"
-                .formatted(
-                        witnessNames,
-                        String.join(", ", awaitedNames),
-                        sync
-                                ? "sync_mode requires that majority"
-                                : "a durable commit requires that majority, or three catalog replicas",
-                        describeWitnessOverride(awaitedNames));
+    static String describeBlockedCommit(List<String> witnessNames, List<String> awaitedNames) {
+        return "the catalog cannot reach a majority of the witnesses %s, and waits for %s; a write requires that majority. %s"
+                .formatted(witnessNames, String.join(", ", awaitedNames), describeWitnessOverride(awaitedNames));
     }
 
     /** Returns the status of a serving leader. */

@@ -1,9 +1,10 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.proto.ReplicaTime;
 import io.nyala.metadata.fence.FenceRule;
-import io.nyala.metadata.proto.ReplicaReading;
 import io.nyala.metadata.proto.CommitRequest;
+import io.nyala.metadata.proto.ReplicaReading;
+import io.nyala.metadata.proto.ReplicaTime;
+
 /**
  * The clock on which workers state the deadlines of their commits. A message can stay in a socket buffer for minutes, and
  * must not take effect after its sender has reported an unknown outcome. Thread-safe.

@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import java.util.function.BooleanSupplier;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
@@ -12,6 +11,7 @@ import io.nyala.metadata.state.MetadataState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The consensus underneath a CatalogStore. Futures may complete on any thread. */
 public interface ReplicatedLog {
@@ -43,12 +43,6 @@ public interface ReplicatedLog {
     /** Call when this replica starts to serve. */
     void markCaughtUp();
 
-    /** Whether there are several replicas, and this leader has recently heard from all of them. */
-    boolean areAllReplicasResponsive();
-
-    /** Completes once every replica has every entry that was committed before this call, and fails after a timeout. */
-    CompletableFuture<Void> awaitFullReplication();
-
     /** Keeps state on this replica's disk, and raises an alert. Call before an entry replaces it by another history. */
     CompletableFuture<Void> archiveState(MetadataState state);
 
@@ -61,9 +55,12 @@ public interface ReplicatedLog {
     }
 
     default CompletableFuture<CommitResponse> appendCommit(CommitRequest request, BooleanSupplier precondition) {
-        return appendEntry(CatalogEntry.newBuilder()
-                .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
-                .setCommit(request.toByteString()).build(), precondition);
+        return appendEntry(
+                CatalogEntry.newBuilder()
+                        .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
+                        .setCommit(request.toByteString())
+                        .build(),
+                precondition);
     }
 
     /** Commits bookkeeping that is harmless to apply twice. */

@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,10 +45,9 @@ final class ServingLeader {
     private final SyncTracker syncTracker;
     private final ExpiryTracker expiryTracker;
     private final BulkStager stager;
- private final ReplicaClock clock;
+    private final ReplicaClock clock;
     private final BulkCommitQueue bulkQueue = new BulkCommitQueue(MAX_PENDING_COMMIT_BYTES);
-    private final DurablePrefix syncPrefix;
-    private final DurablePrefix unsynchronizedPrefix;
+    private final DurablePrefix prefix;
     private CompletableFuture<?> runningWitnessChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> runningExpiry = CompletableFuture.completedFuture(null);
     private long pendingCommitBytes;
@@ -59,8 +58,9 @@ final class ServingLeader {
             CatalogRuntime runtime,
             WorkerRegistry workers,
             LeaderAnnouncer announcer,
-            BlobServer blobServer, ReplicaClock clock) {
- this.clock = clock;
+            BlobServer blobServer,
+            ReplicaClock clock) {
+        this.clock = clock;
         this.runtime = runtime;
         this.workers = workers;
         this.controlLoop = runtime.transport().getControlLoop();
@@ -68,8 +68,7 @@ final class ServingLeader {
         this.syncTracker = new SyncTracker(runtime.store(), workers, validator, runtime.rules());
         this.expiryTracker = new ExpiryTracker(config, controlLoop);
         this.stager = new BulkStager(runtime, workers, blobServer);
-        this.syncPrefix = new DurablePrefix(() -> appendEmptyCommit(true), controlLoop);
-        this.unsynchronizedPrefix = new DurablePrefix(() -> appendEmptyCommit(false), controlLoop);
+        this.prefix = new DurablePrefix(this::appendEmptyCommit, controlLoop);
     }
 
     static CommitResponse createRefusal(String reason) {
@@ -82,8 +81,12 @@ final class ServingLeader {
     CompletableFuture<CommitResponse> commit(CommitRequest request) {
         if (request.hasDurablePosition()) {
             return makeDurable(request.getDurablePosition());
-        } else if (beginsWrite(request) && runtime.rules().contains(FenceRule.WRITE_ID_WAITS_FOR_DURABLE_EPOCH)) {
+        } else if (hasOperation(request, Operation.BeginWrite.class)
+                && runtime.rules().contains(FenceRule.WRITE_ID_WAITS_FOR_DURABLE_EPOCH)) {
             return beginWrite(request);
+        } else if (hasOperation(request, Operation.AllocateObjectIds.class)
+                && runtime.rules().contains(FenceRule.OBJECT_ID_WAITS_FOR_DURABLE_ALLOCATION)) {
+            return allocateObjectIds(request);
         }
         CompletableFuture<CommitResponse> response = appendCommit(request);
         if (response.isDone()) {
@@ -107,14 +110,14 @@ final class ServingLeader {
             return applied;
         }
         return Histories.containsPosition(runtime.store().getState(), position)
-                ? syncPrefix.runWhenVersionIsDurable(position.getVersion(), () -> applied)
+                ? prefix.runWhenVersionIsDurable(position.getVersion(), () -> applied)
                 : CompletableFuture.completedFuture(
                         createRefusal("the catalog's history lacks the worker's version " + position.getVersion()));
     }
 
     /** The first check keeps a refused request from opening a write, and the second covers concurrent requests. */
     private CompletableFuture<CommitResponse> beginWrite(CommitRequest request) {
-        DurablePrefix prefix = request.getBeginsSyncWrite() ? syncPrefix : unsynchronizedPrefix;
+
         return prefix.runWhenWriteIdIsUnique(
                 runtime.store().getState().getNextWriteId(),
                 () -> appendCommit(request)
@@ -122,11 +125,20 @@ final class ServingLeader {
                                 response.getFirstWriteId(), () -> CompletableFuture.completedFuture(response))));
     }
 
-    private CompletableFuture<CommitResponse> appendEmptyCommit(boolean sync) {
+    /** A temporary table uses its id without any commit, and a recovery that lost the allocation would issue the id again. */
+    private CompletableFuture<CommitResponse> allocateObjectIds(CommitRequest request) {
+        return appendCommit(request.toBuilder().setSync(true).build())
+                .thenCompose(response -> response.getOutcome() == CommitResponse.Outcome.OUTCOME_APPLIED
+                        ? prefix.runWhenVersionIsDurable(
+                                response.getVersion(), () -> CompletableFuture.completedFuture(response))
+                        : CompletableFuture.completedFuture(response));
+    }
+
+    private CompletableFuture<CommitResponse> appendEmptyCommit() {
         return appendCommit(CommitRequest.newBuilder()
                 .setCommitId(runtime.random().nextLong(1, Long.MAX_VALUE))
                 .setSenderVersion(runtime.store().getState().getVersion())
-                .setSync(sync)
+                .setSync(true)
                 .setChanges(ChangeWriter.encodeChanges(List.of(new Operation.AllocateObjectIds(0))))
                 .build());
     }
@@ -138,7 +150,7 @@ final class ServingLeader {
         List<String> blockingNames = findBlockingWitnesses(request);
         if (!blockingNames.isEmpty() && !isUnsynchronizedLifecycleChange(request)) {
             return CompletableFuture.completedFuture(createRefusal(RecoveryMessages.describeBlockedCommit(
-                    runtime.store().getState().getWitnessNames(), blockingNames, request.getSync())));
+                    runtime.store().getState().getWitnessNames(), blockingNames)));
         }
         int sizeBytes = request.getChanges().size();
         if (sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES && pendingCommitBytes + sizeBytes > MAX_PENDING_COMMIT_BYTES) {
@@ -156,8 +168,7 @@ final class ServingLeader {
                         },
                         controlLoop)
                 .thenComposeAsync(
-                        response -> waitUntilFinal(request, base, response).thenApply(_ -> response),
-                        controlLoop);
+                        response -> waitUntilFinal(request, base, response).thenApply(_ -> response), controlLoop);
     }
 
     /** The replica may lead a later term by the time of the append, whose log is not verified yet. */
@@ -169,17 +180,21 @@ final class ServingLeader {
                     return !isRefused.get();
                 })
                 .exceptionallyCompose(error -> isRefused.get()
-                        ? CompletableFuture.completedFuture(createRefusal("the commit did not reach the catalog's log in time"))
+                        ? CompletableFuture.completedFuture(
+                                createRefusal("the commit did not reach the catalog's log in time"))
                         : CompletableFuture.failedFuture(error));
     }
 
     /** The rejection of a retry also decides the earlier copies, one of which a recovery could otherwise bring back. */
     private CompletableFuture<Void> waitUntilFinal(CommitRequest request, MetadataState base, CommitResponse response) {
         return switch (response.getOutcome()) {
-            case OUTCOME_APPLIED, OUTCOME_DUPLICATE_LABEL -> waitUntilAcknowledgeable(request, base, response.getVersion());
-            case OUTCOME_REJECTED -> request.getRetry()
-                    ? waitUntilAcknowledgeable(request, base, runtime.store().getState().getVersion())
-                    : CompletableFuture.completedFuture(null);
+            case OUTCOME_APPLIED, OUTCOME_DUPLICATE_LABEL ->
+                waitUntilAcknowledgeable(request, base, response.getVersion());
+            case OUTCOME_REJECTED ->
+                request.getRetry()
+                        ? waitUntilAcknowledgeable(
+                                request, base, runtime.store().getState().getVersion())
+                        : CompletableFuture.completedFuture(null);
             case OUTCOME_REFUSED, UNRECOGNIZED -> CompletableFuture.completedFuture(null);
         };
     }
@@ -201,6 +216,7 @@ final class ServingLeader {
 
     void handleTick() {
         bulkQueue.handleTick();
+        syncTracker.checkForOutage();
         validator.confirmLeadership();
         syncTracker.releaseWaiters();
         updateWitnesses();
@@ -235,10 +251,7 @@ final class ServingLeader {
 
     /** Returns the witnesses whose unresponsiveness would block the acknowledgement of request. */
     private List<String> findBlockingWitnesses(CommitRequest request) {
-        return !isDurabilityRequired(request)
-                        || (!request.getSync() && runtime.log().areAllReplicasResponsive())
-                ? List.of()
-                : syncTracker.findBlockingWitnesses(runtime.store().getState());
+        return isDurabilityRequired(request) ? listAwaitedWitnesses() : List.of();
     }
 
     /** A request without a commit id only allocates ids or aborts writes. */
@@ -248,37 +261,33 @@ final class ServingLeader {
     }
 
     /**
-     * A commit without sync needs the witnesses or all replicas. A majority of the replicas is not enough: one of them
-     * may return with an old disk while the other is down, and the RecoveryRule would not notice.
+     * A commit without sync needs the witnesses too. If they lack it, they may be cut off, and pass the fence of their
+     * readers for any length of time.
      */
     private CompletableFuture<Void> waitUntilAcknowledgeable(CommitRequest request, MetadataState base, long version) {
         if (stopped) {
             return CompletableFuture.failedFuture(createStoppedError());
         }
-        // "nyala node remove" starts the repair of a lost worker's files, so it does not wait for lost witnesses.
-        if (!isDurabilityRequired(request)
-                || (!findBlockingWitnesses(request).isEmpty() && isUnsynchronizedLifecycleChange(request))) {
+        if (!isDurabilityRequired(request)) {
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Void> acknowledgeable =
-                syncTracker.waitUntilVisible(version).copy();
-        if (!request.getSync() && runtime.log().areAllReplicasResponsive()) {
-            runtime.log().awaitFullReplication().thenRun(() -> acknowledgeable.complete(null));
+        // "nyala node remove" starts the repair of a lost worker's files, so it does not wait for lost witnesses.
+        if (isUnsynchronizedLifecycleChange(request)) {
+            return syncTracker.waitUntilVisibleOrBlocked(version);
         }
-        return acknowledgeable.thenRunAsync(
-                () -> {
-                    // A repeated request, or one that repeats a label, adds no commit after base.
-                    if (runtime.store()
-                            .getState()
-                            .findCommitVersion(request.getCommitId(), base.getVersion())
-                            .isPresent()) {
-                        unsynchronizedPrefix.recordCommit(base.getVersion(), base.getNextWriteId());
-                        if (request.getSync()) {
-                            syncPrefix.recordCommit(base.getVersion(), base.getNextWriteId());
-                        }
-                    }
-                },
-                controlLoop);
+        return syncTracker
+                .waitUntilVisible(version)
+                .thenRunAsync(
+                        () -> {
+                            // A repeated request, or one that repeats a label, adds no commit after base.
+                            if (runtime.store()
+                                    .getState()
+                                    .findCommitVersion(request.getCommitId(), base.getVersion())
+                                    .isPresent()) {
+                                prefix.recordCommit(base.getVersion(), base.getNextWriteId());
+                            }
+                        },
+                        controlLoop);
     }
 
     private void raiseFeatureLevel(MetadataState state) {
@@ -346,10 +355,9 @@ final class ServingLeader {
                         .build();
     }
 
-    private static boolean beginsWrite(CommitRequest request) {
+    private static boolean hasOperation(CommitRequest request, Class<? extends Operation> type) {
         return request.getCommitId() == 0
-                && ChangeReader.decodeChanges(request.getChanges()).stream()
-                        .anyMatch(Operation.BeginWrite.class::isInstance);
+                && ChangeReader.decodeChanges(request.getChanges()).stream().anyMatch(type::isInstance);
     }
 
     private static boolean isUnsynchronizedLifecycleChange(CommitRequest request) {

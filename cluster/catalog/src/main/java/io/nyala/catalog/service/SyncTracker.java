@@ -25,6 +25,7 @@ final class SyncTracker {
     private final ReportValidator validator;
     private final Set<FenceRule> rules;
     private final NavigableMap<Long, CompletableFuture<Void>> waitersByVersion = new TreeMap<>();
+    private CompletableFuture<Void> nextOutage = new CompletableFuture<>();
     private long visibleVersion;
 
     SyncTracker(CatalogStore store, WorkerRegistry workers, ReportValidator validator, Set<FenceRule> rules) {
@@ -39,6 +40,22 @@ final class SyncTracker {
         CompletableFuture<Void> waiter = waitersByVersion.computeIfAbsent(version, _ -> new CompletableFuture<>());
         releaseWaiters();
         return waiter;
+    }
+
+    /** Completes as waitUntilVisible does, or once findBlockingWitnesses is not empty. */
+    CompletableFuture<Void> waitUntilVisibleOrBlocked(long version) {
+        CompletableFuture<Void> waiter = nextOutage.acceptEither(waitUntilVisible(version), _ -> {});
+        checkForOutage();
+        return waiter;
+    }
+
+    /** Call at every tick. */
+    void checkForOutage() {
+        if (!findBlockingWitnesses(store.getState()).isEmpty()) {
+            CompletableFuture<Void> outage = nextOutage;
+            nextOutage = new CompletableFuture<>();
+            outage.complete(null);
+        }
     }
 
     /** Returns the unresponsive witnesses if they keep a sync commit from being acknowledged, and else an empty list. */

@@ -19,7 +19,7 @@ public enum FenceRule {
     LEADER_WAITS_FOR_EVIDENCE,
     /** Answers of all witnesses do not replace the RecoveryRule, since silent catalog replicas are holders too. */
     FENCE_COUNTS_SILENT_REPLICAS,
-    /** A commit without sync is acknowledged only once all catalog replicas or a majority of the witnesses have it. */
+    /** A commit without sync is acknowledged only once a majority of the witnesses has it, like a sync commit. */
     UNSYNCHRONIZED_COMMIT_IS_DURABLE,
     /** A worker never replaces its metadata by a history that lacks one of its commits. */
     WORKER_KEEPS_FORKED_HISTORY,
@@ -31,6 +31,8 @@ public enum FenceRule {
     DELETION_WAITS_FOR_DURABLE_ABORT,
     /** A write id is handed out only after an acknowledged commit has made every later epoch skip it. */
     WRITE_ID_WAITS_FOR_DURABLE_EPOCH,
+    /** An object id is handed out only after an acknowledged commit has followed its allocation. */
+    OBJECT_ID_WAITS_FOR_DURABLE_ALLOCATION,
     /** A removed witness is not counted as having applied a commit. */
     REMOVED_WITNESS_APPLIES_NOTHING,
     /** Removing a silent witness does not lower the number of witnesses that must apply a change of the set. */

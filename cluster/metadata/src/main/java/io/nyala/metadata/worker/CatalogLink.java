@@ -1,12 +1,12 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.metadata.proto.ReplicaReading;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.proto.LeaderAnnouncement;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.RecoveryStatus;
+import io.nyala.metadata.proto.ReplicaReading;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.rpc.Connection;
@@ -50,7 +50,7 @@ final class CatalogLink implements AutoCloseable {
     private volatile long outageStartNanos;
     private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
     private @Nullable LeaderReading lastReading;
- private Registration reportTimer = () -> {};
+    private Registration reportTimer = () -> {};
     private volatile boolean closed;
 
     /** The catalog replica that serves, and the connection on which it said so. */

@@ -1,9 +1,8 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.metadata.fence.FenceRule;
-import java.util.Set;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.AdmissionRequest;
 import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
@@ -17,6 +16,7 @@ import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ final class CommitAttempt {
     private final CatalogLink link;
     private final CommitRequest request;
     private final Duration timeout;
- private final Set<FenceRule> rules;
+    private final Set<FenceRule> rules;
     private final long startNanos;
     private final CompletableFuture<CommitResponse> result = new CompletableFuture<>();
     private CatalogLink.@Nullable Leader addressedLeader;
@@ -53,9 +53,14 @@ final class CommitAttempt {
     private long deadlineNanos;
     private volatile Registration deadlineTimer = () -> {};
 
-    CommitAttempt(RpcTransport transport, CatalogLink link, CommitRequest request, Duration baseTimeout, Set<FenceRule> rules) {
- this.rules = rules;
- this.baseVersion = request.getSenderVersion();
+    CommitAttempt(
+            RpcTransport transport,
+            CatalogLink link,
+            CommitRequest request,
+            Duration baseTimeout,
+            Set<FenceRule> rules) {
+        this.rules = rules;
+        this.baseVersion = request.getSenderVersion();
         this.transport = transport;
         this.controlLoop = transport.getControlLoop();
         this.link = link;
@@ -97,14 +102,15 @@ final class CommitAttempt {
         } else if (request.getCommitId() == 0) {
             sendCommit(leader, null);
         } else {
-            link.findRecentReading(leader).ifPresentOrElse(reading -> sendCommit(leader, reading), () -> requestAdmission(leader));
+            link.findRecentReading(leader)
+                    .ifPresentOrElse(reading -> sendCommit(leader, reading), () -> requestAdmission(leader));
         }
     }
 
     /** A catalog of an earlier release gives no reading, and enforces no deadline. */
     private void requestAdmission(CatalogLink.Leader leader) {
         long requestNanos = controlLoop.getNanos();
- lastObstacle = "the catalog replica " + leader.address() + " has not answered";
+        lastObstacle = "the catalog replica " + leader.address() + " has not answered";
         AdmissionRequest admission = AdmissionRequest.newBuilder()
                 .setCommitId(request.getCommitId())
                 .setSizeBytes(request.getChanges().size())
@@ -120,7 +126,15 @@ final class CommitAttempt {
                                 lastObstacle = NyalaException.from(error).getMessage();
                             } else if (response.getQueued()) {
                                 extendDeadline(controlLoop.getNanos() - requestNanos);
-                                requestAdmission(leader); } else { sendCommit(leader, response.hasReading() ? link.recordReading(leader, response.getReading()) : null); } },
+                                requestAdmission(leader);
+                            } else {
+                                sendCommit(
+                                        leader,
+                                        response.hasReading()
+                                                ? link.recordReading(leader, response.getReading())
+                                                : null);
+                            }
+                        },
                         controlLoop);
     }
 
@@ -136,7 +150,9 @@ final class CommitAttempt {
             baseVersion = Math.min(baseVersion, reading.reading().getVersion());
             builder.setDeadline(reading.convertTime(deadlineNanos));
         }
-        CommitRequest copy = builder.setSenderVersion(baseVersion).setRetry(undecidedCount > 0).build();
+        CommitRequest copy = builder.setSenderVersion(baseVersion)
+                .setRetry(undecidedCount > 0)
+                .build();
         undecidedCount++;
         Connection connection = Lane.selectBySize(request.getChanges().size()) == Lane.BULK
                 ? transport.getConnection(leader.address(), Lane.BULK)
@@ -146,13 +162,14 @@ final class CommitAttempt {
                 .whenCompleteAsync((response, error) -> handleResponse(leader, copy, response, error), controlLoop);
     }
 
-    private void handleResponse(CatalogLink.Leader leader, CommitRequest copy, CommitResponse response, @Nullable Throwable error) {
+    private void handleResponse(
+            CatalogLink.Leader leader, CommitRequest copy, CommitResponse response, @Nullable Throwable error) {
         if (addressedLeader == leader) {
             addressedLeader = null;
         }
         if (error != null) {
             lastObstacle = NyalaException.from(error).getMessage();
-        return;
+            return;
         }
         if (response.hasReading()) {
             link.recordReading(leader, response.getReading());
@@ -182,11 +199,13 @@ final class CommitAttempt {
                             SqlState.CANNOT_CONNECT_NOW, "cannot change data or metadata now: " + lastObstacle)
                     .withHint("Nothing was changed."));
         } else {
-            result.completeExceptionally(new NyalaException(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the commit was sent, but was not confirmed within " + timeout.toSeconds()
-                                    + " s, so it may or may not take effect")
-                    .withHint("Repeat the transaction under the same load_label. Without a label, check the data only after a later write has succeeded: until then the commit can still take effect."));
+            result.completeExceptionally(
+                    new NyalaException(
+                                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                    "the commit was sent, but was not confirmed within " + timeout.toSeconds()
+                                            + " s, so it may or may not take effect")
+                            .withHint(
+                                    "Repeat the transaction under the same load_label. Without a label, check the data only after a later write has succeeded: until then the commit can still take effect."));
         }
     }
 }

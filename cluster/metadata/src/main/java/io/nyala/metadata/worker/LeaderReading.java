@@ -1,8 +1,9 @@
 package io.nyala.metadata.worker;
 
-import java.time.Duration;
-import io.nyala.metadata.proto.ReplicaTime;
 import io.nyala.metadata.proto.ReplicaReading;
+import io.nyala.metadata.proto.ReplicaTime;
+import java.time.Duration;
+
 /**
  * A reading of the catalog leader's clock and version, which precedes receivedNanos on this worker's clock.
  *

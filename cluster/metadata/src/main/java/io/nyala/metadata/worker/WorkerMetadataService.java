@@ -157,17 +157,24 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     @Override
     public int allocateObjectId(Duration timeout) {
+        return Futures.awaitResult(submitIdAllocation(timeout));
+    }
+
+    /** The non-blocking form of allocateObjectId. */
+    public CompletableFuture<Integer> submitIdAllocation(Duration timeout) {
         Integer unusedId = unusedObjectIds.poll();
         if (unusedId != null) {
-            return unusedId;
+            return CompletableFuture.completedFuture(unusedId);
         }
-        int firstId = Futures.awaitResult(sendOperations(
+        return sendOperations(
                         List.of(new Operation.AllocateObjectIds(OBJECT_ID_BLOCK_SIZE)),
                         CommitRequest.newBuilder(),
-                        timeout))
-                .getFirstObjectId();
-        IntStream.range(firstId + 1, firstId + OBJECT_ID_BLOCK_SIZE).forEach(unusedObjectIds::add);
-        return firstId;
+                        timeout)
+                .thenApply(response -> {
+                    int firstId = response.getFirstObjectId();
+                    IntStream.range(firstId + 1, firstId + OBJECT_ID_BLOCK_SIZE).forEach(unusedObjectIds::add);
+                    return firstId;
+                });
     }
 
     @Override
@@ -372,7 +379,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                         transport,
                         link,
                         request.setChanges(ChangeWriter.encodeChanges(operations))
-                                .build(), timeout, runtime.rules()).start();
+                                .build(),
+                        timeout,
+                        runtime.rules())
+                .start();
     }
 
     private CompletableFuture<Void> waitForVersion(long version) {

@@ -23,7 +23,7 @@ public enum Setting {
             "sync_mode",
             "on",
             BOOLEAN,
-            "on acknowledges a write once every coordinator's later queries see it; off, as soon as it is durable."),
+            "With either value, a write is acknowledged once later queries on every worker see it. off only lets a worker be removed while witnesses are lost."),
     MIN_METADATA_VERSION(
             "min_metadata_version",
             "0",

@@ -108,7 +108,13 @@ final class SimulatedConnection implements Connection {
                                 SqlState.CONNECTION_FAILURE,
                                 "no response from " + peerName + " within " + timeout.toMillis() + " ms"))));
         response.whenComplete((_, _) -> registrations.forEach(Registration::close));
-        sendFrame(bytes.length, receiver -> process.network.deliverMessage(receiver.process, messageType, receiver, () -> receiver.routeMessage(messageType, bytes, response)));
+        sendFrame(
+                bytes.length,
+                receiver -> process.network.deliverMessage(
+                        receiver.process,
+                        messageType,
+                        receiver,
+                        () -> receiver.routeMessage(messageType, bytes, response)));
         return response.thenApply(responseBytes -> decoder.apply(Unpooled.wrappedBuffer(responseBytes)));
     }
 
@@ -268,7 +274,8 @@ final class SimulatedConnection implements Connection {
             if (future != null) {
                 sendFrame(bytes.length, requester -> {
                     requester.process.router.recordReceivedFrame(messageType, bytes.length);
-                    process.network.deliverMessage(requester.process, messageType, requester, () -> future.complete(bytes));
+                    process.network.deliverMessage(
+                            requester.process, messageType, requester, () -> future.complete(bytes));
                 });
             }
         }

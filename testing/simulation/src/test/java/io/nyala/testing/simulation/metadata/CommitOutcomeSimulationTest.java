@@ -1,32 +1,34 @@
 package io.nyala.testing.simulation.metadata;
 
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.catalog.state.CatalogStore;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.rpc.Registration;
+import io.nyala.testing.simulation.Simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.nyala.testing.simulation.Simulator;
-import io.nyala.metadata.protocol.MetadataMessages;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.EnumSet;
-import org.jspecify.annotations.Nullable;
-import io.nyala.metadata.MetadataService;
-import io.nyala.common.SqlState;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.time.Duration;
-import io.nyala.metadata.fence.FenceRule;
-import io.nyala.common.NyalaException;
-import io.nyala.metadata.Change;
-import io.nyala.rpc.Registration;
-import java.util.random.RandomGenerator;
-import io.nyala.metadata.access.Role;
-import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
-import io.nyala.catalog.state.CatalogStore;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /**
  * Delays commit messages and their responses beyond the deadline and across elections, and breaks their connections, so that
  * several copies of a commit are in flight. Then it compares the outcome of each client with a replay of the log.
@@ -37,14 +39,22 @@ class CommitOutcomeSimulationTest {
     private static final Duration STEP = Duration.ofMillis(100);
     private static final Duration MAX_DELAY = Duration.ofSeconds(40);
     /** These two schemas compete for one name, so a rejected commit can be valid a moment later. */
-    private static final List<Integer> CONTENDED_IDS = List.of(MetadataSnapshot.FIRST_OBJECT_ID, MetadataSnapshot.FIRST_OBJECT_ID + 1);
+    private static final List<Integer> CONTENDED_IDS =
+            List.of(MetadataSnapshot.FIRST_OBJECT_ID, MetadataSnapshot.FIRST_OBJECT_ID + 1);
 
     /** @param schemaId the schema that the commit creates, by which the log shows it */
-    private record Outcome(int schemaId, long startNanos, long endNanos, @Nullable SqlState errorState) {}
+    private record Outcome(
+            int schemaId,
+            long startNanos,
+            long endNanos,
+            @Nullable SqlState errorState) {}
 
     @Test
     void everyOutcomeMatchesTheLog() {
-        IntStream.range(0, SEED_COUNT).forEach(seed -> assertThat(findViolations(seed, FenceRule.ALL)).as("seed %d", seed).isEmpty());
+        IntStream.range(0, SEED_COUNT)
+                .forEach(seed -> assertThat(findViolations(seed, FenceRule.ALL))
+                        .as("seed %d", seed)
+                        .isEmpty());
     }
 
     @ParameterizedTest
@@ -52,14 +62,17 @@ class CommitOutcomeSimulationTest {
     void plantedDefectIsFound(FenceRule disabledRule, String expectedViolation) {
         Set<FenceRule> rules = EnumSet.complementOf(EnumSet.of(disabledRule));
         assertThat(IntStream.range(0, SEED_COUNT)
-                .anyMatch(seed -> findViolations(seed, rules).stream().anyMatch(violation -> violation.contains(expectedViolation)))).isTrue();
+                        .anyMatch(seed -> findViolations(seed, rules).stream()
+                                .anyMatch(violation -> violation.contains(expectedViolation))))
+                .isTrue();
     }
 
     private static List<String> findViolations(int seed, Set<FenceRule> rules) {
         MetadataCluster cluster = new MetadataCluster(seed, seed % 4 == 0 ? 1 : 3, 4, rules);
         Simulator simulator = cluster.simulator;
         RandomGenerator random = simulator.getRandom();
-        CONTENDED_IDS.forEach(id -> cluster.getService("worker-0").submitCommit(List.of(createSchema(id)), List.of(), true, MetadataService.TIMEOUT));
+        CONTENDED_IDS.forEach(id -> cluster.getService("worker-0")
+                .submitCommit(List.of(createSchema(id)), List.of(), true, MetadataService.TIMEOUT));
         simulator.runFor(Duration.ofSeconds(1));
         cluster.network.setMessageDelays((messageType, connection) -> {
             if (messageType != MetadataMessages.COMMIT || random.nextInt(4) > 0) {
@@ -85,11 +98,19 @@ class CommitOutcomeSimulationTest {
     private static void startCommit(MetadataCluster cluster, int schemaId, List<Outcome> outcomes) {
         Simulator simulator = cluster.simulator;
         int renamedId = simulator.chooseElement(CONTENDED_IDS);
-        Change rename = new Change.RenameSchema(renamedId, simulator.getRandom().nextBoolean() ? "contended" : "r" + schemaId);
+        Change rename =
+                new Change.RenameSchema(renamedId, simulator.getRandom().nextBoolean() ? "contended" : "r" + schemaId);
         long startNanos = simulator.getNanos();
         cluster.getService(simulator.chooseElement(cluster.getWorkerNames()))
-                .submitCommit(List.of(createSchema(schemaId), rename), List.of(), simulator.getRandom().nextBoolean(), MetadataService.TIMEOUT)
-                .whenComplete((_, error) -> outcomes.add(new Outcome(schemaId, startNanos, simulator.getNanos(),
+                .submitCommit(
+                        List.of(createSchema(schemaId), rename),
+                        List.of(),
+                        simulator.getRandom().nextBoolean(),
+                        MetadataService.TIMEOUT)
+                .whenComplete((_, error) -> outcomes.add(new Outcome(
+                        schemaId,
+                        startNanos,
+                        simulator.getNanos(),
                         error == null ? null : NyalaException.from(error).getSqlState())));
     }
 
@@ -98,8 +119,9 @@ class CommitOutcomeSimulationTest {
             if (cluster.simulator.getRandom().nextInt(3) == 0) {
                 cluster.catalog.startReplica(name);
             } else {
-                Registration partition = cluster.network.addPartition((sender, receiver) -> cluster.catalog.names.containsAll(List.of(sender, receiver))
-                        && (sender.equals(name) || receiver.equals(name)));
+                Registration partition = cluster.network.addPartition(
+                        (sender, receiver) -> cluster.catalog.names.containsAll(List.of(sender, receiver))
+                                && (sender.equals(name) || receiver.equals(name)));
                 cluster.simulator.schedule(cluster.simulator.chooseDuration(Duration.ofSeconds(5)), partition::close);
             }
         });
@@ -109,9 +131,12 @@ class CommitOutcomeSimulationTest {
     private static Map<Integer, Long> replayLog(MetadataCluster cluster) {
         CatalogStore store = new CatalogStore();
         Map<Integer, Long> versionsBySchemaId = new HashMap<>();
-        store.setVersionListener(_ -> store.getState().getSchemas()
-                .forEach(schema -> versionsBySchemaId.putIfAbsent(schema.id(), store.getState().getVersion())));
-        for (CatalogDisk.Entry entry : cluster.catalog.disks.get(cluster.catalog.findLeaderName().orElseThrow()).entries) {
+        store.setVersionListener(_ -> store.getState()
+                .getSchemas()
+                .forEach(schema -> versionsBySchemaId.putIfAbsent(
+                        schema.id(), store.getState().getVersion())));
+        for (CatalogDisk.Entry entry :
+                cluster.catalog.disks.get(cluster.catalog.findLeaderName().orElseThrow()).entries) {
             try {
                 if (entry.content() != null) {
                     store.applyEntry(entry.content());

@@ -82,7 +82,7 @@ class FenceSimulationTest {
         workload.startRead(runningName);
         cluster.simulator.runFor(Duration.ofSeconds(15));
         assertThatThrownBy(() -> Futures.awaitResult(refused)).hasMessageContaining("majority of the witnesses");
-        assertThat(unsynchronized).isCompleted();
+        assertThatThrownBy(() -> Futures.awaitResult(unsynchronized)).hasMessageContaining("majority of the witnesses");
 
         cluster.sendRecoveryRequest(
                 RecoveryRequest.newBuilder().addAllPoweredOffNames(lostNames).build());

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Clients that create schemas and read through the fence on random workers, and the checks of what they observe: a sync
+ * Clients that create schemas and read through the fence on random workers, and the checks of what they observe: an acknowledged
  * commit is seen by every later read, a refused one by none, no commit is applied twice, and no session goes back.
  */
 final class FenceWorkload {
@@ -64,7 +64,7 @@ final class FenceWorkload {
         trackRequest(workerName, result);
         result.whenComplete((_, error) -> {
             SqlState state = error == null ? null : NyalaException.from(error).getSqlState();
-            if (state == null && sync) {
+            if (state == null) {
                 acknowledgedIds.add(schemaId);
             } else if (state == SqlState.CANNOT_CONNECT_NOW) {
                 refusedIds.add(schemaId);

@@ -168,9 +168,6 @@ final class RecoveryRun implements AutoCloseable {
         }
         hadForeignMajority |=
                 cluster.catalog.names.stream().filter(this::hasForeignDisk).count() > cluster.catalog.names.size() / 2;
-        if (countDamagedDisks(damagedDisks, "catalog") > 1) {
-            workload.durableRows.clear();
-        }
     }
 
     /** Starts those of the nodes that are stopped. */
@@ -241,6 +238,17 @@ final class RecoveryRun implements AutoCloseable {
                 RecoveryRequest.newBuilder().addAllPoweredOffNames(names).build());
     }
 
+    /** Returns the witnesses of the serving leader. */
+    List<String> getWitnessNames() {
+        return cluster.catalog.findLeader().orElseThrow().store.getState().getWitnessNames();
+    }
+
+    List<String> listOtherWorkers(Collection<String> names) {
+        return cluster.getWorkerNames().stream()
+                .filter(name -> !names.contains(name))
+                .toList();
+    }
+
     List<String> listRunningWorkers() {
         return cluster.getWorkerNames().stream()
                 .filter(name -> cluster.network.getProcess(name).isRunning())
@@ -299,7 +307,7 @@ final class RecoveryRun implements AutoCloseable {
         }
         simulator.runFor(SimulatedCatalog.DELETION_GRACE_PERIOD.plusSeconds(2));
         Set<Long> acknowledgedRows = new HashSet<>(workload.visibleRows);
-        acknowledgedRows.addAll(workload.durableRows);
+
         for (String name : remainingNames) {
             if (mayFork && cluster.getService(name).getHaltReason().isDone()) {
                 continue;
@@ -346,10 +354,10 @@ final class RecoveryRun implements AutoCloseable {
     }
 
     private void restartWithEmptyDisk(String name) {
-        Set<Long> durableRows = Set.copyOf(workload.durableRows);
+
         killNodes(List.of(name));
         replaceDisk(name, Disk.EMPTY);
-        workload.durableRows.addAll(durableRows);
+
         startNodes(List.of(name));
     }
 

@@ -39,6 +39,7 @@ enum RecoveryScenario {
     UNACKNOWLEDGED_COMPACTION_IS_LOST(1, 5, RecoveryScenario::loseCompaction),
     ABORT_IS_LOST_BEFORE_THE_COMMIT(1, 5, RecoveryScenario::loseAbort),
     LOST_COMMIT_RETURNS_AFTER_ITS_ABORT(1, 5, RecoveryScenario::recoverAbortedCommit),
+    ALLOCATION_OF_OBJECT_IDS_IS_LOST(1, 6, RecoveryScenario::loseAllocation),
     EPOCH_WITH_AN_OPEN_WRITE_IS_LOST(3, 5, RecoveryScenario::loseEpoch),
     EMPTY_REPLICAS_BESIDE_A_FOREIGN_MACHINE(3, 3, run -> startEmptyReplicasBesideForeignOne(run, Disk.FOREIGN)),
     EMPTY_REPLICAS_AND_WORKER_BESIDE_A_FOREIGN_REPLICA(
@@ -149,12 +150,14 @@ enum RecoveryScenario {
                 .isTrue();
     }
 
-    /** The two witnesses that lack the commit keep running, so the recovery needs neither the third nor the replica. */
+    /** The two witnesses that lack the commit keep running, so they answer reads, and the recovery needs neither the third nor the replica. */
     private static void commitWithoutWitnesses(RecoveryRun run) {
         run.isolateNodes(List.of("worker-1", "worker-2"));
         run.simulator.runFor(RECOVERY_TIME);
-        assertThat(run.waitFor(run.workload.startAppend("worker-0", false)))
-                .as("a commit on all replicas")
+        run.waitFor(run.workload.startAppend("worker-0", false));
+        run.simulator.runFor(RECOVERY_TIME);
+        assertThat(run.waitFor(run.workload.startRead("worker-1")))
+                .as("a read behind the partition")
                 .isTrue();
         run.killNodes(List.of("catalog-2"));
         run.simulator.runFor(RECOVERY_TIME);
@@ -272,6 +275,26 @@ enum RecoveryScenario {
         long writeId = beginWrite(run, "worker-1");
         if (hasBegun && writeId == lostWriteId.join()) {
             run.workload.violations.add("two open writes have the id " + writeId);
+        }
+    }
+
+    /** Only a worker that is no witness applies the allocation. It is paused while an old catalog disk recovers. */
+    private static void loseAllocation(RecoveryRun run) {
+        List<String> witnessNames = run.getWitnessNames();
+        String otherName = run.listOtherWorkers(witnessNames).getFirst();
+        run.killNodes(witnessNames);
+        CompletableFuture<Integer> lostId =
+                run.cluster.getService(otherName).submitIdAllocation(MetadataService.TIMEOUT);
+        boolean isAllocated = run.waitFor(lostId);
+        run.pauseNodes(List.of(otherName));
+        run.killNodes(run.cluster.catalog.names);
+        run.replaceDisk("catalog-0", Disk.OLD);
+        run.startNodes(run.nodeNames);
+        CompletableFuture<Integer> id =
+                run.cluster.getService(witnessNames.getFirst()).submitIdAllocation(MetadataService.TIMEOUT);
+        assertThat(run.waitFor(id)).isTrue();
+        if (isAllocated && id.join().equals(lostId.join())) {
+            run.workload.violations.add("two objects have the id " + id.join());
         }
     }
 

@@ -85,6 +85,7 @@ class RecoverySimulationTest {
         "DELETION_WAITS_FOR_DURABLE_ABORT, ABORT_IS_LOST_BEFORE_THE_COMMIT, deleted the file",
         "DELETION_WAITS_FOR_DURABLE_ABORT, LOST_COMMIT_RETURNS_AFTER_ITS_ABORT, deleted the file",
         "WRITE_ID_WAITS_FOR_DURABLE_EPOCH, EPOCH_WITH_AN_OPEN_WRITE_IS_LOST, two open writes",
+        "OBJECT_ID_WAITS_FOR_DURABLE_ALLOCATION, ALLOCATION_OF_OBJECT_IDS_IS_LOST, two objects",
     })
     void plantedDefectIsFound(FenceRule disabledRule, RecoveryScenario scenario, String expectedViolation) {
         Set<FenceRule> rules = EnumSet.complementOf(EnumSet.of(disabledRule));

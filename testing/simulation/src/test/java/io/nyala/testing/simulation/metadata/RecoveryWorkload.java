@@ -53,11 +53,8 @@ final class RecoveryWorkload implements AutoCloseable {
 
     final List<String> violations = new ArrayList<>();
 
-    /** The rows of acknowledged sync commits, which every later read must see. */
+    /** The rows of acknowledged commits, with or without sync, which every later read must see. */
     final Set<Long> visibleRows = new TreeSet<>();
-
-    /** The rows of acknowledged commits without sync, which must be there in the end. */
-    final Set<Long> durableRows = new TreeSet<>();
 
     final Set<String> removedNames = new TreeSet<>();
 
@@ -131,7 +128,7 @@ final class RecoveryWorkload implements AutoCloseable {
         return service.submitCommit(List.of(change), List.of(writeId), sync, MetadataService.TIMEOUT)
                 .whenComplete((_, error) -> {
                     if (error == null) {
-                        (sync ? visibleRows : durableRows).add(row);
+                        visibleRows.add(row);
                     } else if (NyalaException.from(error).getSqlState() == SqlState.CANNOT_CONNECT_NOW) {
                         refusedRows.add(row);
                     }

@@ -46,7 +46,7 @@ final class SimulatedRaft implements ReplicatedLog {
     private static final int MIN_ELECTION_TICK_COUNT = 6;
     private static final int STEP_DOWN_TICK_COUNT = 10;
     private static final int FULL_COMPARISON_TICK_COUNT = 20;
-    private static final int RESPONSIVE_TICK_COUNT = 30;
+
     private static final int STALLED_TICK_COUNT = 60;
     private static final int STATUS_TICK_COUNT = 5;
     private static final long FIRST_WALL_CLOCK_MILLIS = 1_000_000_000;
@@ -112,7 +112,7 @@ final class SimulatedRaft implements ReplicatedLog {
 
     @Override
     public CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry, BooleanSupplier precondition) {
- if (getLeaderTerm() == 0 || !precondition.getAsBoolean()) {
+        if (getLeaderTerm() == 0 || !precondition.getAsBoolean()) {
             return CompletableFuture.failedFuture(createLeadershipError());
         }
         CompletableFuture<CommitResponse> response = new CompletableFuture<>();
@@ -126,12 +126,6 @@ final class SimulatedRaft implements ReplicatedLog {
     public CompletableFuture<Void> awaitLinearizableRead() {
         long countAtStart = sendCount;
         return waitUntil(() -> isMajority(follower -> follower.answeredSendCount > countAtStart));
-    }
-
-    @Override
-    public CompletableFuture<Void> awaitFullReplication() {
-        int entryCount = appliedCount;
-        return waitUntil(() -> followers.values().stream().allMatch(follower -> follower.matchCount >= entryCount));
     }
 
     @Override
@@ -162,12 +156,6 @@ final class SimulatedRaft implements ReplicatedLog {
     @Override
     public void markCaughtUp() {
         barrier.markCaughtUp();
-    }
-
-    @Override
-    public boolean areAllReplicasResponsive() {
-        return !followers.isEmpty()
-                && followers.values().stream().allMatch(follower -> tick - follower.answerTick < RESPONSIVE_TICK_COUNT);
     }
 
     @Override
